@@ -111,7 +111,8 @@ class Guest:
         self.replayer.catch_up(steps)
         self._discard()
         self.after_imports()
-        self._threads = None
+        if len(sys.modules) != self._modules:  # They may have loaded a math library.
+            self._threads = None
 
     def after_task(self) -> None:
         if (taken := self._taken) is not None:

@@ -68,7 +68,7 @@ def is_transparent(cls: type) -> bool:
 def spare(value: Any) -> None:
     """Keep a library's `__del__` from running for a copy, or for an object that has been copied.
 
-    A class with rules of its own for pickling expects copies, which may open things of their own.
+    If its class has code to rebuild it, a copy may have opened things of its own.
     """
     if _has_librarys_finalizer(type(value)):
         finalizers.spare(value)
@@ -78,7 +78,13 @@ def spare(value: Any) -> None:
 def _has_librarys_finalizer(cls: type) -> bool:
     owner = next((each for each in cls.__mro__ if "__del__" in vars(each)), None)
     is_python = owner is not None and not owner.__flags__ & IMMUTABLE_TYPE
-    return bool(owner and is_python and not is_user_class(owner) and is_transparent(cls))
+    return bool(owner and is_python and not is_user_class(owner) and not _rebuilds_itself(cls))
+
+
+def _rebuilds_itself(cls: type) -> bool:
+    names = ("__reduce__", "__reduce_ex__", "__setstate__")
+    has_code = any(name in vars(each) for each in cls.__mro__[:-1] for name in names)
+    return not is_transparent(cls) and (has_code or _reducer(cls) is not _reduce_as_pickle_does)
 
 
 def items(value: Any) -> list[Any]:

@@ -59,6 +59,28 @@ static PyTypeObject MeterType = {
                                   {NULL}},
 };
 
+/* It keeps the address of an array's memory. */
+typedef struct {
+    PyObject_HEAD
+    Py_buffer memory;
+} Window;
+
+static int open_window(Window *self, PyObject *args, PyObject *kwargs) {
+    return PyArg_ParseTuple(args, "w*", &self->memory) ? 0 : -1;
+}
+
+static PyObject *first(Window *self, PyObject *unused) {
+    return PyLong_FromLong(*(char *)self->memory.buf);
+}
+
+static PyTypeObject WindowType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "dial.Window",
+    .tp_basicsize = sizeof(Window),
+    .tp_new = PyType_GenericNew,
+    .tp_init = (initproc)open_window,
+    .tp_methods = (PyMethodDef[]){{"first", (PyCFunction)first, METH_NOARGS}, {NULL}},
+};
+
 static PyMethodDef functions[] = {
     {"level", turn_level, METH_O}, {"mode", turn_mode, METH_O}, {"gain", turn_gain, METH_O},
     {"seed", turn_seed, METH_O},   {"show", show, METH_NOARGS}, {"draw", draw, METH_NOARGS},
@@ -71,5 +93,6 @@ PyMODINIT_FUNC PyInit_dial(void) {
     gain = calloc(8, sizeof(long));
     stream = calloc(64, sizeof(long));
     PyObject *module = PyModule_Create(&definition);
-    return module && PyModule_AddType(module, &MeterType) == 0 ? module : NULL;
+    int failed = !module || PyModule_AddType(module, &MeterType) || PyModule_AddType(module, &WindowType);
+    return failed ? NULL : module;
 }

@@ -8,7 +8,7 @@ import random
 import threading
 
 
-class _Law:
+class Law:
     """An object, and so no plain data."""
 
     def __init__(self, gravity):
@@ -33,7 +33,7 @@ class _Units:
     name = "N"
 
 
-_law, _local, _laws = _Law(9.8), threading.local(), {}
+_law, _local, _laws = Law(9.8), threading.local(), {}
 _scale = contextvars.ContextVar("scale", default=1)
 _stream = random.Random()
 _log, _table = None, None
@@ -42,8 +42,17 @@ options = _Options()
 
 def land_on(gravity):
     global _law
-    previous, _law = _law.gravity, _Law(gravity)
+    previous, _law = _law.gravity, Law(gravity)
     return previous
+
+
+def set_gravity(gravity):
+    land_on(gravity)
+
+
+def adopt(law):
+    global _law
+    _law = law
 
 
 def gravity():

@@ -1,11 +1,13 @@
 """A worker's side: it takes the script's steps, and refuses a task that draws from a `Stream`.
 
-A step cannot be undone, but for a `with` block. A worker that has gone too far for a call is spent.
+A step cannot be undone, unless it enters a block or has a slot. A worker that has gone too far for a
+call is spent.
 """
 
 import contextlib
 import dataclasses
 import functools
+import itertools
 import os
 import signal
 import sys
@@ -53,20 +55,23 @@ class Replayer:
 
     def is_behind(self, wanted: list[Step]) -> bool:
         """Say whether there are blocks to leave or steps to take."""
-        pairs = zip(self._taken, wanted, strict=False)
-        shared = next((at for at, (one, other) in enumerate(pairs) if one[:2] != other[:2]), None)
-        shared = min(len(self._taken), len(wanted)) if shared is None else shared
-        if any(step.kind != ENTER for step in self._taken[shared:]):
+        shared = self._count_shared(wanted)
+        slots = {step.slot for step in wanted[shared:]} - {""}
+        if any(step.kind != ENTER and step.slot not in slots for step in self._taken[shared:]):
             self.is_spent = True
             raise GoneTooFar
         return shared < max(len(self._taken), len(wanted))
 
+    def _count_shared(self, wanted: list[Step]) -> int:
+        pairs = zip(self._taken, wanted, strict=False)
+        return sum(1 for _ in itertools.takewhile(lambda pair: pair[0][:2] == pair[1][:2], pairs))
+
     def catch_up(self, wanted: list[Step]) -> None:
         options = TABLES.capture()  # They travel as they are now, and so must not change here.
-        while [step[:2] for step in wanted[: len(self._taken)]] != [s[:2] for s in self._taken]:
+        for _ in self._taken[self._count_shared(wanted) :]:
             self._failures.pop(len(self._taken) - 1, None)
-            self._taken.pop()
-            self._leave()
+            if self._taken.pop().kind == ENTER:
+                self._leave()
         for step in wanted[len(self._taken) :]:
             try:
                 with outside.forbidden():

@@ -14,6 +14,7 @@ class Step(NamedTuple):
     definitions: tuple[str, ...] = ()  #: Keys of the user's functions and classes in it.
     is_sure: bool = True  #: False if it was given data, and may only have filled a cache.
     may_seed: bool = False
+    slot: str = ""  #: If it only stores one value: where. A later such step takes its place.
 
 
 #: In the script. Whoever changes it calls `hooks.state_changed`.

@@ -48,13 +48,19 @@ def is_foreign(cls: type) -> bool:
     return packages.of(cls) not in ("", *_TESTED)
 
 
+def leads_into_compiled_code(value: Any) -> bool:
+    cls = type(value)
+    parts = reducers.attributes(value).values() if is_foreign(cls) else ()
+    return is_opaque(cls) or any(map(_is_handle, parts))
+
+
 def losses(value: Any) -> tuple[list[Repair], list[str]]:
     """Return the repairs that a copy needs, and the readers for which there is none."""
     global _spent, _is_reading
     cls = type(value)
     if _is_reading or reducers.is_transparent(cls) or tensors.is_tensor(value):
         return [], []
-    if not (is_opaque(cls) or any(map(_is_handle, reducers.attributes(value).values()))):
+    if not leads_into_compiled_code(value):
         return [], []
     _counts[cls] += 1
     start = time.monotonic()

@@ -4,6 +4,7 @@
     old = library.set_x(a)      old = for_effect(library.set_x, library)(a)
     with library.f(a):          with entering(for_block(library.f, library)(a)):
     library.f().x = a           assigning(for_value(library.f, library)(), library).x = a
+    t = library.f(a)            t = for_loan(library.f, library)(a)
     @library.f(a)               @decorating(for_decorator(library.f, library)(a)), in `notices`
 
 This only says where to look. What a statement did is observed.
@@ -32,11 +33,13 @@ class Places:
         self._items = [node for node in nodes if isinstance(node, ast.With)]
         self._stacked = [node for node in nodes if _enters(node)]
         self._by_name = [n for n in nodes if isinstance(n, ast.Attribute) and n.attr in _BY_NAME]
+        self._given: set[str] = set()
         self._named = [pair for node in nodes for pair in _named(node)]
         self._find_aliases()
         self._find_effects(nodes, is_whole)
         self._find_blocks(nodes)
         self._find_passed(nodes)
+        self._find_loans()
         for node in nodes:
             for decorator in getattr(node, "decorator_list", ()):
                 self._note(decorator, "for_decorator")
@@ -88,8 +91,15 @@ class Places:
         for node in nodes:
             if isinstance(node, ast.Call) and self._root(node):
                 name = getattr(node.func, "attr", "") or getattr(node.func, "id", "")
-                if data.SETTER.fullmatch(name) or (callees and ast.dump(node.func) in callees):
+                if (
+                    data.SETTER.fullmatch(name)
+                    or name.endswith("seed")
+                    or (callees and ast.dump(node.func) in callees)
+                ):
                     self._note(node, "for_statement" if node in dropped else "for_effect")
+        # A library may keep what it is given, and the script go on to change that.
+        given = (each for call in statements for each in getattr(call, "args", ()))
+        self._given = {each.id for each in given if isinstance(each, ast.Name)}
         for target in (node for node in nodes if isinstance(node, ast.Attribute | ast.Subscript)):
             if type(target.ctx) is not ast.Load and (root := self._root(target.value)):
                 self._targets.append((target, "assigning", root))
@@ -112,7 +122,7 @@ class Places:
         names = {node.arg for node in nodes if isinstance(node, ast.arg)} - {"self", "cls"}
         loops = (node.target for node in nodes if isinstance(node, ast.For))
         names |= {n.id for target in loops for n in ast.walk(target) if isinstance(n, ast.Name)}
-        names |= {name for name, value, _ in self._named if _is_partial(value)}
+        names |= self._given | {name for name, value, _ in self._named if _is_partial(value)}
         for node in nodes:
             match node:
                 case ast.Expr(ast.Call(function) as call) if _is_partial(function):
@@ -125,6 +135,13 @@ class Places:
                     has_attribute = any(isinstance(part, ast.Attribute) for part in chain(node))
                     if has_attribute and not self._root(node) and _first_name(node) in names:
                         self._targets.append((node, "assigning_passed", _first_name(node)))
+
+    def _find_loans(self) -> None:
+        for _, value, _ in self._named:
+            for call in (part for part in chain(value) if isinstance(part, ast.Call)):
+                root, is_plain = _first_name(call), all(type(a) is ast.Constant for a in call.args)
+                if root in self._imported and not (is_plain or _gets(call)):
+                    self._calls.setdefault(call, ("for_loan", root))
 
     def _note(self, node: ast.expr, hook: str) -> None:
         """A later hook takes the place of an earlier one, but for that of a mere value."""

@@ -2,6 +2,8 @@
 
 import dataclasses
 import functools
+import itertools
+import operator
 from collections.abc import Callable
 from types import CodeType
 from typing import Any
@@ -14,7 +16,7 @@ from tessel.ambient.installed.ways import Way
 from tessel.values import hooks
 from tessel.values.errors import CannotTravel
 
-_MOST_STEPS = 1000  # Each call carries them all, and a new worker takes them all.
+_MOST_STEPS = 256  # Each call carries them all, and a new worker takes them all.
 MOST_BYTES = 16 * 2**20
 
 
@@ -61,6 +63,10 @@ def encode(kind: str, way: Way, package: str, line: str, **details: bool) -> Ste
 
 
 def add(step: Step) -> None:
+    last = [*itertools.takewhile(operator.attrgetter("slot"), reversed(steps.taken))]
+    if step.slot and all(block.at is not None for block in blocks):
+        others = [each for each in reversed(last) if each.slot != step.slot]
+        steps.taken[len(steps.taken) - len(last) :] = others
     if len(steps.taken) >= _MOST_STEPS or sum(len(s.data) for s in steps.taken) > MOST_BYTES:
         return give_up(step.package, f"{step.line} changes it too often. Do that inside the task")
     for block in blocks:

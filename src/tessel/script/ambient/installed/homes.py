@@ -18,6 +18,8 @@ from tessel.values.encoder import Encoder
 from tessel.values.program import Program
 from tessel.values.reach import Reach
 
+_CONTAINERS: tuple[type, ...] = list, tuple, type({}.values())
+
 Run = Callable[[], Any]
 
 
@@ -73,7 +75,7 @@ class Homes:
                     f"the pickle of a {type(value).__name__} that they get loses its `{lost[0]}`."
                     " To run them in parallel, make it in the task"
                 )
-            is_argument = any(value is each for each in (*args, *kwargs.values()))
+            is_argument = len(encoder.parts) == 1 and _is_among(value, [*args, *kwargs.values()])
             has_passed = functools.partial(self._has_passed, site)
             if doubt := doubt_about(value, len(encoder.parts) == 1, is_argument, has_passed):
                 raise doubt
@@ -134,6 +136,13 @@ def _enter_decorators(caller: FrameType) -> list[history.Block]:
         wanted[:0] = history.decorated.get(frame.f_code, ())
         frame = frame.f_back
     return [history.enter(step, counts=True) for step in wanted]
+
+
+def _is_among(value: Any, arguments: list[Any]) -> bool:
+    """Say whether it is an argument, or an item of one."""
+    lists = (each.values() if type(each) is dict else each for each in arguments)
+    items = (item for each in lists if type(each) in _CONTAINERS for item in each)
+    return any(value is each for each in itertools.chain(arguments, items))
 
 
 def _program_of(task: Task) -> Program:

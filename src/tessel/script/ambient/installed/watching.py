@@ -8,6 +8,7 @@ import collections
 import copy
 import dataclasses
 import enum
+import numbers
 import os
 import re
 import sys
@@ -35,6 +36,9 @@ SEEDS, _WORDS_OF_A_GENERATOR = re.compile("seed|srand|rng|random_?state", re.IGN
 _PLAIN = str, bytes, int, float, complex, types.NoneType, enum.Enum, os.PathLike
 _DEFINITIONS = type, types.FunctionType, types.BuiltinFunctionType, types.ModuleType
 _RECENT = 32
+#: Past this many steps of one function, a loop is sweeping a setting, and the last value will do.
+_KEPT = 16
+_STORES = re.compile(r"set(_\w+)?|update|\w*seed|__set(attr|item)__")
 
 
 @dataclasses.dataclass
@@ -91,6 +95,9 @@ class Origin:
 
 
 origins: collections.OrderedDict[int, Origin] = collections.OrderedDict()  #: By id.
+kept: dict[
+    int, Any
+] = {}  #: Libraries' objects that the script has made, and a step has handed over.
 _ways: dict[int, tuple[Any, ways.Way]] = {}  # Of objects that surveys have found, by id.
 _unheld: set[tuple[int, type, int]] = set()  # Those not found, with the number of steps then.
 
@@ -133,6 +140,8 @@ class Watch:
         effects.acts |= self._files != _files_among(call.values)
         effects.read = effects.read or min(filter(os.path.isfile, self._files), default="")
         is_done = effects.acts and not (effects.keeps or call.is_named)
+        if call.way is None and id(call.owner) in kept and not is_done:
+            self._give_up("changes an object that it has been given")
         if is_done or call.way is None or self._figures != _figures():
             call.callee.is_done_with = is_done or call.way is not None
             call.callee.quiet += 1
@@ -165,15 +174,16 @@ class Watch:
             if _seems_to_seed(call, changes) and not callee.changes:
                 self._give_up("seeds it out of Tessel's sight")
             return
-        kept = self._kept(results[0])
-        is_sure = call.is_named or bool(kept) or all(map(self._is_setting, call.values))
+        held = self._kept(results[0])
+        is_sure = call.is_named or bool(held) or all(map(self._is_setting, call.values))
         callee.doubts += not is_sure
         if callee.doubts > _LOOKS and not is_sure:
             callee.is_done_with = True
         elif step := self._make_step(changes, is_sure, self._is_incidental(results[0])):
-            history.add(step)
+            history.add(step._replace(slot=_slot_of(call)) if callee.changes > _KEPT else step)
             callee.last_step = situation(call)
-            if changing := [each for each in kept if _may_change(each)]:
+            kept.update((id(each), each) for each in held if packages.has_instances(type(each)))
+            if changing := [each for each in held if _may_change(each)]:
                 history.lend(step, changing)
             if step.may_seed and (self._seeded or _seems_to_seed(call, changes)):
                 self._note_seeding(changes)
@@ -361,6 +371,15 @@ def _files_among(values: list[Any]) -> dict[str, int]:
     """Return when each file or folder last changed that one of these names."""
     texts = (os.fspath(each) for each in values if isinstance(each, str | os.PathLike))
     return {os.path.abspath(t): os.stat(t).st_ctime_ns for t in texts if os.path.exists(t)}
+
+
+def _slot_of(call: Call) -> str:
+    """Return what tells a call from others, if it is given names and then one number."""
+    *names, value = call.values or [None]
+    method = call.move[0][1] if call.move else _name(call)
+    is_store = _STORES.fullmatch(method) and all(type(each) is str for each in names)
+    is_number = isinstance(value, numbers.Number)
+    return repr((call.way, method, names, [*call.kwargs])) if is_store and is_number else ""
 
 
 def _has_arrays(call: Call) -> bool:
