@@ -1,7 +1,7 @@
 """A worker's side: it takes the script's steps, and refuses a task that draws from a `Stream`.
 
-A step cannot be undone, unless it enters a block or has a slot. A worker that has gone too far for a
-call is spent.
+A step cannot be undone, unless it enters a block or has a slot. A worker that has gone too far for
+a call is spent.
 """
 
 import contextlib
