@@ -54,4 +54,4 @@ A worker refuses a later call that draws. It tells a draw from a cache by seedin
 
 ## Cost
 
-COSTS
+Not yet measured.

@@ -10,7 +10,14 @@ from pathlib import Path
 import pytest
 
 from tests.support.cases import Case, check_case, lines_named, read_table
-from tests.support.scripts import PYTHON, SCRIPT, assert_same, run_with_oracle
+from tests.support.scripts import (
+    EMBEDDED,
+    PYTHON,
+    SCRIPT,
+    assert_same,
+    run_with_oracle,
+    write_files,
+)
 
 HERE = Path(__file__).with_name("installed")
 
@@ -56,3 +63,25 @@ def test_real_library(case, tmp_path, request):
     if importlib.util.find_spec(library) is None:
         pytest.skip(f"{library} is not installed")
     check_case(case, "cluster", tmp_path, request)
+
+
+def test_resume_keeps_only_the_results_of_the_same_setting(site, tmp_path):
+    script = f"""
+        import sys; sys.path.append({str(site)!r})
+        import dial, tessel
+        from pathlib import Path
+        show = tessel.task(lambda member: dial.show())
+        dial.level(1)
+        first = tessel.sync([show(member) for member in range(3)])
+        dial.gain(int(Path("../gain").read_text()))
+        print(first[0], tessel.sync(show(9)))
+        raise RuntimeError
+    """
+    write_files(tmp_path, {f"work/{SCRIPT}": script, "gain": "2"})
+    EMBEDDED.run(tmp_path / "work")
+    write_files(tmp_path, {"gain": "3"})
+
+    outcome = EMBEDDED.run(tmp_path / "work")
+
+    assert outcome.stdout == "(1, 0, 0) (1, 0, 3)\n", str(outcome)
+    assert outcome.report["skipped"] == 3

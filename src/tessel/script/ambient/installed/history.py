@@ -53,7 +53,7 @@ needs_a_look: list[None] = []
 blocks: list[Block] = []
 
 
-def encode(kind: str, way: Way, package: str, line: str, **details: bool) -> Step:
+def encode(kind: str, way: Way, package: str, line: str, **details: Any) -> Step:
     from tessel.values import codec  # Not earlier: it imports NumPy.
 
     encoding = codec.Encoding([(way, patches.assigned())])
