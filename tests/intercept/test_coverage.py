@@ -114,6 +114,16 @@ LIBRARIES = {
         "",
         'import socket; socket.socket(socket.AF_UNIX).bind("socket"); os.mkfifo("pipe")',
     ),
+    "shared-memory": (
+        "from multiprocessing.shared_memory import SharedMemory",
+        'm = SharedMemory(create=True, size=9); m.buf[0] = 1; m.unlink(); os.remove("a")',
+    ),
+    "one-descriptor-in-many-processes": (
+        "",
+        'file = os.open("large", os.O_WRONLY); script = os.getpid(); os.fork()\n'
+        "for _ in range(15): os.write(file, bytes(1 << 16))\n"
+        "os.wait() if os.getpid() == script else os._exit(0)",
+    ),
     "pools": (
         "",
         "import multiprocessing as m, sys; del sys.modules['__main__'].__file__\n"

@@ -322,12 +322,16 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
         size = LONG_MAX;
     else if (kind->action == ALLOCATES ? !(with[1] & ~FALLOC_FL_KEEP_SIZE) : flags & O_APPEND)
         size = 0;
+    bool has_own_offset = start < 0;
     if (inode->born[LOG] != stamp_of(LOG) || (stamp_of(STEPS) && inode->born[STEPS] != stamp_of(STEPS))) {
         start = start < 0 ? RAW(lseek, call->at, 0, SEEK_CUR) : start;
         keep_in_all(inode, call->at, start, sum(start, size));
     }
     __atomic_add_fetch(&inode->writers, 1, __ATOMIC_ACQ_REL);
     call->ending = ENDS_WRITE;
+    const Size *old = has_own_offset ? find_slot((Key){SIZE, inode->serial, LOG}) : NULL;
+    if (old && start < old->size) /* Another process may share the descriptor, and move it on. */
+        return 0;
     call->holds_lock = false;
     give_log_lock();
     return 0;
