@@ -15,3 +15,5 @@
 
 **Cost.** One search of each text that a library gets. A view or a lazy frame that was defined before the calls, and is
 read after them, still misses their files.
+
+**Superseded.** Libraries' reads are now [seen at libc](../one-observer.md), and no text is searched.
