@@ -72,7 +72,7 @@ def test_misses_and_reads_of_old_files(observed):
     (observed / "input").write_text("old")
     observed.run("""
         os.path.exists("marker"), os.path.exists("no/folder"), os.stat("input"), open("input")
-        open("new", "a"), open("new"), os.system("test -e other")
+        print(file=open("new", "a+"), flush=True), open("new"), os.system("test -e other")
     """)
     looks = [(os.path.relpath(e.path, observed.work), chr(e.a)) for e in observed.records("l")]
     wanted = [("marker", "a"), ("no", "a"), ("input", "r"), ("new", "w"), ("other", "a")]
