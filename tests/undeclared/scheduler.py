@@ -89,7 +89,7 @@ class Scheduler:
     def _take_over(self):
         shower, retirer, link, locks = self._files._shower, self._files.retirer, self._link, {}
         for each in gc.get_objects():
-            if str(type(each).__module__).startswith("tessel.script.files"):
+            if str(type(each).__module__).startswith(("tessel.script.files", "tessel.undo")):
                 for name, value in list(getattr(each, "__dict__", {}).items()):
                     if isinstance(value, LOCKS):
                         setattr(each, name, locks.setdefault(value, Lock(value, self)))
