@@ -193,7 +193,8 @@ def test_a_programs_changes_go_back(check, build, name):
     check(f"subprocess.run([{build(*PROGRAMS[name])!r}], env={{}}, check=True)")
 
 
-def test_local_ranks_changes_go_back_unasked(check, build):
+def test_local_ranks_changes_go_back_unasked(check, build, top, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(top))  # Other tests' launchers would be strangers there.
     options = ["--oversubscribe", "-n", "2", *["--allow-run-as-root"] * (not os.geteuid())]
     words = ["mpirun", *options, build("ranks.c", compiler="mpicc")]
     check(

@@ -37,7 +37,8 @@ long apart(long (*work)(void *), void *context) {
     uint64_t signals;
     Errand errand = {work, context, -EINTR};
     RAW(rt_sigprocmask, SIG_SETMASK, &(uint64_t){-1}, &signals, sizeof signals);
-    pid_t child = clone(run_errand, stack + STACK_BYTES, CLONE_VM | CLONE_VFORK | CLONE_UNTRACED, &errand);
+    pid_t child =
+        clone(run_errand, stack + STACK_BYTES, CLONE_VM | CLONE_VFORK | CLONE_UNTRACED, &errand);
     if (child > 0)
         RAW(wait4, child, NULL, __WCLONE, NULL);
     RAW(rt_sigprocmask, SIG_SETMASK, &signals, NULL, sizeof signals);
@@ -49,7 +50,8 @@ long apart(long (*work)(void *), void *context) {
 
 char *item_path(char *path, long item) {
     int store = item % MAX_STORES;
-    snprintf(path, PATH_MAX, "%s%s/%ld", shared->store[store], store ? "" : "/items", item / MAX_STORES);
+    snprintf(path, PATH_MAX, "%s%s/%ld", shared->store[store], store ? "" : "/items",
+             item / MAX_STORES);
     return path;
 }
 
@@ -172,7 +174,8 @@ static long copy_data(int from, int to, long at, long end) {
 static long copy_range(void *context) {
     const Copy *copy = context;
     int from = RAW(openat, AT_FDCWD, copy->from, O_RDONLY | O_CLOEXEC);
-    int to = from < 0 ? from : RAW(openat, AT_FDCWD, copy->to, O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+    int to =
+        from < 0 ? from : RAW(openat, AT_FDCWD, copy->to, O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
     RAW(fchmod, to, 0600); /* Whatever the umask. */
     long error = to < 0 ? to : copy_data(from, to, copy->start, copy->end);
     if (!error && RAW(lseek, to, 0, SEEK_END) < copy->end)
@@ -185,7 +188,9 @@ static long copy_range(void *context) {
 }
 
 /* Steps are not worth the room that the log needs. */
-static bool should_retry(Log log, long error, int *tries) { return log == LOG && make_room(error, tries); }
+static bool should_retry(Log log, long error, int *tries) {
+    return log == LOG && make_room(error, tries);
+}
 
 /* Copies bytes of `source` to the same place in an item, and notes that. */
 bool keep_range(Log log, const char *source, long item, long start, long end) {
@@ -193,7 +198,8 @@ bool keep_range(Log log, const char *source, long item, long start, long end) {
     Copy copy = {source, item_path(path, item), start, end, log == LOG && !head->skips_sync};
     bool is_first = RAW(faccessat, AT_FDCWD, path, F_OK);
     long error;
-    for (int tries = 0; should_retry(log, error = apart(copy_range, &copy), &tries) && !head->gave_up;) {}
+    for (int tries = 0;
+         should_retry(log, error = apart(copy_range, &copy), &tries) && !head->gave_up;) {}
     if (!error && is_first && log == LOG)
         error = sync_folder_of(path);
     if (!error) {
@@ -229,12 +235,14 @@ static long copy_whole(Log log, const Site *site, const char *item) {
     return error;
 }
 
-/* Before anything but a folder loses its name. The record comes first, so that no link is unknown. */
+/* Before anything but a folder loses its name. The record comes first, so that no link is unknown.
+ */
 Record *keep_file(Log log, const Site *site) {
     char path[PATH_MAX];
     const struct statx *self = &site->self;
     long item = new_item(site), error;
-    Facts facts = {self->stx_ino, self->stx_size, nanoseconds_of(self->stx_mtime), 0, item_path(path, item)};
+    Facts facts = {self->stx_ino, self->stx_size, nanoseconds_of(self->stx_mtime), 0,
+                   item_path(path, item)};
     Record *record = add_record(log, OLD_FILE, site->path, facts);
     if (log == LOG && sync_log())
         return record;
@@ -278,7 +286,8 @@ void keep_attributes(Log log, const Site *site) {
     const struct statx *self = &site->self;
     const long bytes = ALL_ATTRIBUTE_BYTES + 2 * ATTRIBUTE_BYTES;
     char *text = blank_memory(bytes), *names = text + ALL_ATTRIBUTE_BYTES;
-    long error = text ? write_attributes(site->path, text, names, (void *)(names + ATTRIBUTE_BYTES)) : -ENOMEM;
+    long error = text ? write_attributes(site->path, text, names, (void *)(names + ATTRIBUTE_BYTES))
+                      : -ENOMEM;
     if (error)
         give_up(log, error, site->path);
     else

@@ -35,7 +35,8 @@ static int by_name(const void *one, const void *other) {
 }
 
 static Hook *find_hook(const char *name) {
-    return bsearch(&(Hook){name}, hooks, __atomic_load_n(&hook_count, __ATOMIC_ACQUIRE), sizeof *hooks, by_name);
+    return bsearch(&(Hook){name}, hooks, __atomic_load_n(&hook_count, __ATOMIC_ACQUIRE),
+                   sizeof *hooks, by_name);
 }
 
 /* The newest version of what a hook stands for, which the loader can no longer give. */
@@ -45,9 +46,12 @@ void *original_symbol(const char *name, const char *version) {
     return !hook || (older && older != (void *)hook->own) ? older : (void *)hook->original;
 }
 
-static const ElfW(Phdr) * segment_at(const struct dl_phdr_info *info, unsigned type, uintptr_t address) {
-    for (const ElfW(Phdr) *each = info->dlpi_phdr; each < info->dlpi_phdr + info->dlpi_phnum; each++)
-        if (each->p_type == type && (!address || address - info->dlpi_addr - each->p_vaddr < each->p_memsz))
+static const ElfW(Phdr) *
+    segment_at(const struct dl_phdr_info *info, unsigned type, uintptr_t address) {
+    for (const ElfW(Phdr) *each = info->dlpi_phdr; each < info->dlpi_phdr + info->dlpi_phnum;
+         each++)
+        if (each->p_type == type &&
+            (!address || address - info->dlpi_addr - each->p_vaddr < each->p_memsz))
             return each;
     return NULL;
 }
@@ -60,7 +64,8 @@ static uintptr_t absolute(const struct dl_phdr_info *info, uintptr_t address) {
 static bool read_library(Library *library, const struct dl_phdr_info *info) {
     const ElfW(Phdr) *dynamic = segment_at(info, PT_DYNAMIC, 0);
     *library = (Library){info};
-    for (ElfW(Dyn) *tag = dynamic ? (void *)(info->dlpi_addr + dynamic->p_vaddr) : NULL; tag && tag->d_tag; tag++) {
+    for (ElfW(Dyn) *tag = dynamic ? (void *)(info->dlpi_addr + dynamic->p_vaddr) : NULL;
+         tag && tag->d_tag; tag++) {
         if ((size_t)tag->d_tag < DT_NUM)
             library->tags[tag->d_tag] = tag->d_un.d_ptr;
         else if (tag->d_tag == DT_GNU_HASH)
@@ -72,7 +77,8 @@ static bool read_library(Library *library, const struct dl_phdr_info *info) {
 }
 
 static size_t count_symbols(const Library *library) {
-    const uint32_t *hash = library->gnu_hash, *older = (uint32_t *)absolute(library->info, library->tags[DT_HASH]);
+    const uint32_t *hash = library->gnu_hash,
+                   *older = (uint32_t *)absolute(library->info, library->tags[DT_HASH]);
     if (!hash)
         return older ? older[1] : 0;
     const uint32_t *buckets = hash + 4 + 2 * hash[2], *chains = buckets + hash[0] - hash[1];
@@ -93,7 +99,8 @@ static long store(const Library *library, uintptr_t *slot, uintptr_t value) {
     uintptr_t size = getpagesize(), page = (uintptr_t)slot & -size;
     const ElfW(Phdr) *loaded = segment_at(library->info, PT_LOAD, (uintptr_t)slot);
     /* The loader has protected only the whole pages of that segment. */
-    bool is_sealed = segment_at(library->info, PT_GNU_RELRO, page + size - 1) || !(loaded->p_flags & PF_W);
+    bool is_sealed =
+        segment_at(library->info, PT_GNU_RELRO, page + size - 1) || !(loaded->p_flags & PF_W);
     int protection = PROT_READ | (loaded->p_flags & PF_X ? PROT_EXEC : 0);
     long error = is_sealed ? RAW(mprotect, page, size, protection | PROT_WRITE) : 0;
     if (error)
@@ -102,7 +109,9 @@ static long store(const Library *library, uintptr_t *slot, uintptr_t value) {
     return is_sealed ? RAW(mprotect, page, size, protection) : 0;
 }
 
-static bool is_own(const struct dl_phdr_info *info) { return segment_at(info, PT_LOAD, (uintptr_t)hooks); }
+static bool is_own(const struct dl_phdr_info *info) {
+    return segment_at(info, PT_LOAD, (uintptr_t)hooks);
+}
 
 /* Before glibc 2.34 it has several parts, and more than one may define a name. */
 static bool is_libc(const struct dl_phdr_info *info) {
@@ -118,7 +127,8 @@ static int list_hooks(struct dl_phdr_info *info, size_t size, void *context) {
         return 0;
     for (size_t at = 0, count = count_symbols(&own); at < count && *listed < MAX_HOOKS; at++)
         if (is_defined_function(&own.symbols[at]))
-            hooks[(*listed)++] = (Hook){own.names + own.symbols[at].st_name, info->dlpi_addr + own.symbols[at].st_value};
+            hooks[(*listed)++] = (Hook){own.names + own.symbols[at].st_name,
+                                        info->dlpi_addr + own.symbols[at].st_value};
     return 1;
 }
 
@@ -129,7 +139,8 @@ static int redirect_symbols(struct dl_phdr_info *info, size_t size, void *contex
         return 0;
     for (size_t at = 0, count = count_symbols(&libc); at < count && !error; at++) {
         ElfW(Sym) *symbol = &libc.symbols[at];
-        const Hook *hook = is_defined_function(symbol) ? find_hook(libc.names + symbol->st_name) : NULL;
+        const Hook *hook =
+            is_defined_function(symbol) ? find_hook(libc.names + symbol->st_name) : NULL;
         if (hook)
             error = store(&libc, (uintptr_t *)&symbol->st_value, hook->own - info->dlpi_addr);
     }
@@ -153,13 +164,17 @@ static long redirect_relocations(const Library *library, int table, int bytes) {
     return error;
 }
 
-/* A library that stands before libc, such as a profiler, has looked libc's function up and kept it. */
+/* A library that stands before libc, such as a profiler, has looked libc's function up and kept it.
+ */
 static long redirect_kept_pointers(const Library *library, const Hook *hook) {
     const struct dl_phdr_info *info = library->info;
     long error = 0;
-    for (const ElfW(Phdr) *each = info->dlpi_phdr; each < info->dlpi_phdr + info->dlpi_phnum; each++) {
+    for (const ElfW(Phdr) *each = info->dlpi_phdr; each < info->dlpi_phdr + info->dlpi_phnum;
+         each++) {
         uintptr_t start = info->dlpi_addr + each->p_vaddr, *slot = (uintptr_t *)((start + 7) & ~7);
-        for (; each->p_type == PT_LOAD && each->p_flags & PF_W && (uintptr_t)(slot + 1) <= start + each->p_memsz; slot++)
+        for (; each->p_type == PT_LOAD && each->p_flags & PF_W &&
+               (uintptr_t)(slot + 1) <= start + each->p_memsz;
+             slot++)
             if (*slot == hook->original && !error)
                 error = store(library, slot, hook->own);
     }

@@ -143,7 +143,8 @@ static bool ask_for_event(const Request *wanted) {
     request->next = requests;
     requests = request;
     pthread_cond_broadcast(&news);
-    while (request->state == POSTED && !is_stalled && !pthread_cond_timedwait(&news, &lock, &deadline)) {}
+    while (request->state == POSTED && !is_stalled &&
+           !pthread_cond_timedwait(&news, &lock, &deadline)) {}
     while (request->state == TAKEN)
         pthread_cond_wait(&news, &lock);
     bool is_allowed = request->state != DENIED;
@@ -170,15 +171,18 @@ static bool spell(char *whole, int at, const char *path) {
 }
 
 /* The interpreter raises events of its own. */
-int announce(void *caller, Use use, int at, const char *path, int flags, int second_at, const char *second) {
+int announce(void *caller, Use use, int at, const char *path, int flags, int second_at,
+             const char *second) {
     if ((uintptr_t)caller - python_start < python_bytes || log_pauses || !path ||
-        (use != STARTING && is_systems(path)) || RAW(getpid) != listening_process || !Py_IsInitialized())
+        (use != STARTING && is_systems(path)) || RAW(getpid) != listening_process ||
+        !Py_IsInitialized())
         return 0;
     int error = errno;
     Request request;
     request.state = POSTED, request.use = use, request.flags = flags, *request.second = 0;
     bool is_allowed = true;
-    if (spell(request.path, at, path) && (use != RENAMING || spell(request.second, second_at, second))) {
+    if (spell(request.path, at, path) &&
+        (use != RENAMING || spell(request.second, second_at, second))) {
         if (PyGILState_GetThisThreadState()) {
             PyGILState_STATE before = PyGILState_Ensure();
             is_allowed = raise_event(&request);
@@ -193,21 +197,26 @@ int announce(void *caller, Use use, int at, const char *path, int flags, int sec
 
 int announce_call(void *caller, const PathCall *call, const long with[6]) {
     static const signed char uses[] = {
-        [OPENS] = OPENING,   [LOOKS] = ASKING,     [LOOKS_AT_LINK] = ASKING,    [READS_LINK] = ASKING,
-        [EXECUTES] = ASKING, [MAKES] = ASKING,     [CHANGES] = ASKING,          [LINKS] = ASKING,
-        [UNLINKS] = REMOVING, [RENAMES] = RENAMING, [REMOVES_FOLDER] = REMOVING,
+        [OPENS] = OPENING,           [LOOKS] = ASKING,
+        [LOOKS_AT_LINK] = ASKING,    [READS_LINK] = ASKING,
+        [EXECUTES] = ASKING,         [MAKES] = ASKING,
+        [CHANGES] = ASKING,          [LINKS] = ASKING,
+        [UNLINKS] = REMOVING,        [RENAMES] = RENAMING,
+        [REMOVES_FOLDER] = REMOVING,
     };
     if (!listening_process || call->path < 0)
         return 0;
-    return announce(caller, uses[call->action], call->at < 0 ? AT_FDCWD : with[call->at], (char *)with[call->path],
-                    flags_of_call(call, with), call->second_at < 0 ? AT_FDCWD : with[call->second_at],
+    return announce(caller, uses[call->action], call->at < 0 ? AT_FDCWD : with[call->at],
+                    (char *)with[call->path], flags_of_call(call, with),
+                    call->second_at < 0 ? AT_FDCWD : with[call->second_at],
                     (char *)with[call->second_path]);
 }
 
 /* The rest is for `libraries.py`. */
 
 static int find_python(struct dl_phdr_info *info, size_t size, void *code) {
-    for (const ElfW(Phdr) *each = info->dlpi_phdr; each < info->dlpi_phdr + info->dlpi_phnum; each++) {
+    for (const ElfW(Phdr) *each = info->dlpi_phdr; each < info->dlpi_phdr + info->dlpi_phnum;
+         each++) {
         python_start = info->dlpi_addr + each->p_vaddr;
         python_bytes = each->p_memsz;
         if (each->p_type == PT_LOAD && (uintptr_t)code - python_start < python_bytes)

@@ -84,7 +84,8 @@ static long fill(const char *run, int index, long start, long end) {
     int file = open_in(run, file_names[index], 0);
     long done = file;
     for (; done >= 0 && start < end; start += done)
-        done = RAW(pwrite64, file, zeros, end - start < (long)sizeof zeros ? end - start : (long)sizeof zeros, start);
+        done = RAW(pwrite64, file, zeros,
+                   end - start < (long)sizeof zeros ? end - start : (long)sizeof zeros, start);
     long closed = file < 0 ? 0 : RAW(close, file); /* NFS reports a full disk here. */
     return done < 0 ? done : closed;
 }
@@ -259,8 +260,9 @@ Record *add_record(Log log, char kind, const char *path, Facts facts) {
     Record *record = memset(newest[log].start + HEAD_BYTES + length, 0, size);
     bool is_of_call = kind == NEW_NAME || kind == OLD_FILE || kind == OLD_FOLDER || kind == MOVED ||
                       kind == HARD_LINK || kind == GONE;
-    *record = (Record){size, kind, is_of_call ? BEGUN : MADE, path_bytes, mark_of(log),
-                       facts.inode, facts.a, facts.b, facts.c};
+    *record = (Record){size,       kind,         is_of_call ? BEGUN : MADE,
+                       path_bytes, mark_of(log), facts.inode,
+                       facts.a,    facts.b,      facts.c};
     memcpy(mempcpy(record + 1, path, path_bytes), facts.other, other_bytes);
     memcpy((char *)record + size - sizeof size, &size, sizeof size);
     __atomic_store_n(&((Head *)newest[log].start)->length, length + size, __ATOMIC_RELEASE);
@@ -299,7 +301,8 @@ uint64_t hash_text(const char *text) {
 
 static uint32_t *chain_of(Key key) {
     const uint64_t odd = 0x9e3779b97f4a7c15;
-    return &table->chains[((((key.topic * odd + key.a) * odd + key.b) * odd + key.c) * odd >> 32) % BUCKETS];
+    return &table->chains[((((key.topic * odd + key.a) * odd + key.b) * odd + key.c) * odd >> 32) %
+                          BUCKETS];
 }
 
 void *find_slot(Key key) {

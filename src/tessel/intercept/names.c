@@ -35,7 +35,9 @@ static int enter(Call *call, Site *site, int at, const char *path, int following
     return !error;
 }
 
-static long holder_of(const Site *site) { return exists(site) ? inode_of(&site->self)->serial : NO_HOLDER; }
+static long holder_of(const Site *site) {
+    return exists(site) ? inode_of(&site->self)->serial : NO_HOLDER;
+}
 
 /* Than the job left there. */
 bool has_other_holder(const Site *site) {
@@ -85,9 +87,11 @@ static void keep_holder(Call *call, Log log, const Site *site) {
 static void keep_absence(Call *call, Log log, const Site *site) {
     if (is_new(&site->folder, log) || name_of(site)->made[log] == stamp_of(log))
         return;
-    bool *is_entered = log == LOG ? SLOT(bool, NOTE, IN_FOLDER, inode_of(&site->folder)->serial) : NULL;
+    bool *is_entered =
+        log == LOG ? SLOT(bool, NOTE, IN_FOLDER, inode_of(&site->folder)->serial) : NULL;
     if (is_entered && !*is_entered) {
-        add_record(LOG, IN_FOLDER, site->path, (Facts){.a = nanoseconds_of(site->folder.stx_mtime)});
+        add_record(LOG, IN_FOLDER, site->path,
+                   (Facts){.a = nanoseconds_of(site->folder.stx_mtime)});
         *is_entered = !sync_log();
     }
     await_result(call, add_record(log, NEW_NAME, site->path, (Facts){0}));
@@ -132,7 +136,8 @@ static void keep_name(Call *call, const Site *site, bool is_removal) {
     call->ending = ENDS_NAMING;
 }
 
-/* Whether the kernel will let the name go. Otherwise no before-image is needed, or may be possible. */
+/* Whether the kernel will let the name go. Otherwise no before-image is needed, or may be possible.
+ */
 static bool may_lose_name(const Site *site) {
     char folder[PATH_MAX];
     *(char *)mempcpy(folder, site->path, strrchr(site->path, '/') + 1 - site->path) = 0;
@@ -141,7 +146,8 @@ static bool may_lose_name(const Site *site) {
         return true;
     long error = RAW(faccessat, AT_FDCWD, folder, W_OK);
     return error != -EACCES && error != -EROFS &&
-           !(site->folder.stx_mode & S_ISVTX && user && user != site->self.stx_uid && user != site->folder.stx_uid);
+           !(site->folder.stx_mode & S_ISVTX && user && user != site->self.stx_uid &&
+             user != site->folder.stx_uid);
 }
 
 int before_making(Call *call, int at, const char *path, bool is_link) {
@@ -159,7 +165,8 @@ int before_making(Call *call, int at, const char *path, bool is_link) {
     return 0;
 }
 
-int before_link(Call *call, int at, const char *path, int following, int to_at, const char *to_path) {
+int before_link(Call *call, int at, const char *path, int following, int to_at,
+                const char *to_path) {
     Site from, to;
     int result = before_making(call, to_at, to_path, true);
     if (result || !call->is_link || find_site(&to, to_at, to_path, NO_FOLLOW))
@@ -172,7 +179,9 @@ int before_link(Call *call, int at, const char *path, int following, int to_at, 
     return 0;
 }
 
-static int stop_at_name(const struct dirent64 *entry, void *context) { return !is_dots(entry->d_name); }
+static int stop_at_name(const struct dirent64 *entry, void *context) {
+    return !is_dots(entry->d_name);
+}
 
 int before_removal(Call *call, int at, const char *path, bool wants_folder) {
     Site site;
@@ -198,7 +207,8 @@ static void keep_source(Call *call, Log log, const Site *from, const Site *to) {
         return keep_holder(call, log, from);
     shared->has_moved_old[log] = stamp_of(log);
     call->syncs |= log == LOG;
-    await_result(call, add_record(log, MOVED, from->path, (Facts){from->self.stx_ino, is_own, .other = to->path}));
+    await_result(call, add_record(log, MOVED, from->path,
+                                  (Facts){from->self.stx_ino, is_own, .other = to->path}));
     if (log == LOG)
         sync_log();
 }
@@ -268,7 +278,8 @@ int before_describing(Call *call, int at, const char *path, int following) {
 
 static int stop_at_same(const struct dirent64 *entry, void *context) {
     struct statx status;
-    return !is_dots(entry->d_name) && !describe(atoi(entry->d_name), "", AT_STATX_DONT_SYNC, &status) &&
+    return !is_dots(entry->d_name) &&
+           !describe(atoi(entry->d_name), "", AT_STATX_DONT_SYNC, &status) &&
            find_inode(&status) == context;
 }
 
@@ -276,7 +287,8 @@ static bool has_own_attributes(const char *path) {
     char names[256];
     long size = RAW(llistxattr, path, names, sizeof names);
     for (char *name = names; name < names + size; name += strlen(name) + 1)
-        if (strcmp(name, "security.selinux") && strncmp(name, "lustre.", 7) && strncmp(name, "trusted.", 8))
+        if (strcmp(name, "security.selinux") && strncmp(name, "lustre.", 7) &&
+            strncmp(name, "trusted.", 8))
             return true;
     return size == -ERANGE;
 }
@@ -359,7 +371,8 @@ int before_truncation(Call *call, const char *path, long size) {
 int before_open(Call *call, int at, const char *path, int flags) {
     Site site;
     bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
-    int found = enter(call, &site, at, path, is_exclusive || flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW);
+    int found =
+        enter(call, &site, at, path, is_exclusive || flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW);
     if (found <= 0)
         return found;
     if (exists(&site) ? is_exclusive || !S_ISREG(site.self.stx_mode) : !(flags & O_CREAT)) {

@@ -64,8 +64,9 @@ long sight_of(const char *path, How how, bool is_tracked) {
         each_entry(path, digest_name, &digest);
     } else if (S_ISREG(status.stx_mode)) {
         if (how == READS)
-            digest = is_tracked && status.stx_size <= HASHED_BYTES ? apart(digest_content, (char *)path)
-                                                                   : nanoseconds_of(status.stx_mtime);
+            digest = is_tracked && status.stx_size <= HASHED_BYTES
+                         ? apart(digest_content, (char *)path)
+                         : nanoseconds_of(status.stx_mtime);
         digest = mix(digest, status.stx_size);
     }
     return mix(digest, status.stx_mode) | 1;
@@ -118,15 +119,16 @@ void note_write(int file) {
 static void note_found(const Site *site, How how) {
     const struct statx *self = &site->self;
     how = self->stx_mode || how == UPDATES ? how : ASKS;
-    bool is_plain = !self->stx_mode || (how == LISTS ? S_ISDIR(self->stx_mode) : S_ISREG(self->stx_mode));
+    bool is_plain =
+        !self->stx_mode || (how == LISTS ? S_ISDIR(self->stx_mode) : S_ISREG(self->stx_mode));
     /* An empty file may be new only since it was opened to add to. */
     bool is_own = self->stx_mode && is_new(self, LOG) && (how != READS || self->stx_size);
-    if (!site->is_tracked || !is_plain || is_own ||
-        !is_first(LOOK, site->path, how))
+    if (!site->is_tracked || !is_plain || is_own || !is_first(LOOK, site->path, how))
         return;
     shared->misses += how == ASKS;
     add_record(LOG, LOOK, site->path,
-               (Facts){self->stx_mode ? self->stx_ino : 0, how, self->stx_mode ? (long)self->stx_size : -1,
+               (Facts){self->stx_mode ? self->stx_ino : 0, how,
+                       self->stx_mode ? (long)self->stx_size : -1,
                        self->stx_mode ? nanoseconds_of(self->stx_mtime) : 0});
 }
 
@@ -138,18 +140,20 @@ static bool is_plainly_exempt(const char *path) {
 void note_look(int at, const char *path, How how) {
     Site site;
     bool only_asks = how == ASKS || how == ASKS_LINK;
-    if (!path || !*path || is_kernels(path) || (only_asks && !own_call && !(head && head->open_calls)) ||
-        !take_log_lock())
+    if (!path || !*path || is_kernels(path) ||
+        (only_asks && !own_call && !(head && head->open_calls)) || !take_log_lock())
         return;
     int following = how == ASKS_LINK ? NO_FOLLOW : FOLLOW;
-    bool is_found = (own_call || !is_plainly_exempt(path)) && !find_site(&site, at, path, following);
+    bool is_found =
+        (own_call || !is_plainly_exempt(path)) && !find_site(&site, at, path, following);
     if (is_found && !only_asks)
         note_found(&site, how);
     if (!own_call && is_found && head->open_calls && is_first(LOOK, site.path, -head->open_calls))
         add_record(CALLS, LOOK, site.path, (Facts){0, how});
     if (own_call && how != UPDATES && is_found) /* The way to it may be the call's own link. */
         note_sight(site.path, how);
-    if (own_call && how != UPDATES && !(is_found && (is_calls_own(site.path) || is_kernels(site.path))) &&
+    if (own_call && how != UPDATES &&
+        !(is_found && (is_calls_own(site.path) || is_kernels(site.path))) &&
         spell_out(site.path, at, path))
         note_sight(site.path, how);
     give_log_lock();
@@ -189,7 +193,8 @@ void note_unseen(const char *path, const char *reason) {
     if (!take_log_lock())
         return;
     if (own_call || childs_call)
-        add_record(CALLS, UNSEEN, path, (Facts){.other = reason})->mark = own_call ? own_call : childs_call;
+        add_record(CALLS, UNSEEN, path, (Facts){.other = reason})->mark =
+            own_call ? own_call : childs_call;
     if (is_first(UNSEEN, path, 0)) {
         add_record(LOG, UNSEEN, path, (Facts){.other = reason});
         sync_log();
@@ -219,7 +224,8 @@ static uint64_t write_address(char text[ADDRESS_BYTES], const Address *address) 
     }
     if (family != AF_INET && family != AF_INET6)
         return 0;
-    inet_ntop(family, family == AF_INET ? (void *)&address->four.sin_addr : (void *)&address->six.sin6_addr,
+    inet_ntop(family,
+              family == AF_INET ? (void *)&address->four.sin_addr : (void *)&address->six.sin6_addr,
               text, ADDRESS_BYTES);
     sprintf(strchr(text, 0), ":%d", port);
     return port;
@@ -247,7 +253,8 @@ void note_listener(int socket) {
 
 static bool only_sends(int socket) {
     int type = 0;
-    return !subject && !RAW(getsockopt, socket, SOL_SOCKET, SO_TYPE, &type, &(socklen_t){sizeof type}) &&
+    return !subject &&
+           !RAW(getsockopt, socket, SOL_SOCKET, SO_TYPE, &type, &(socklen_t){sizeof type}) &&
            type == SOCK_DGRAM;
 }
 
@@ -260,7 +267,8 @@ void note_connection(Call *call, int socket, const struct sockaddr *given, sockl
     memcpy(&address, given, size = size < sizeof address ? size : sizeof address - 1);
     uint64_t listener = write_address(text, &address);
     struct statx status;
-    bool is_dead = address.any.sa_family == AF_UNIX && *text != '@' && describe(AT_FDCWD, text, 0, &status);
+    bool is_dead =
+        address.any.sa_family == AF_UNIX && *text != '@' && describe(AT_FDCWD, text, 0, &status);
     if (!listener || is_dead || !take_log_lock())
         return;
     const long *its_call = find_slot((Key){LISTENER, listener});

@@ -22,7 +22,9 @@ enum { FORMAT = 1, HEAD_BYTES = 4096, BLOCK_BYTES = 1 << 16 };
 
 /* LOG leads back to the run's start, and STEPS to any mark. CALLS has what programs used. */
 typedef enum { LOG, STEPS, CALLS, LOGS } Log;
-#define EACH_UNDO_LOG(log) for (Log log = LOG; log < CALLS; log++) if (stamp_of(log))
+#define EACH_UNDO_LOG(log)                                                                         \
+    for (Log log = LOG; log < CALLS; log++)                                                        \
+        if (stamp_of(log))
 
 /* The start of each log's file. Only LOG's uses more than the length. */
 typedef struct {
@@ -67,7 +69,7 @@ enum {
     THEIR_CHANGE = 'f', /* Whether the file is new, -, whether they removed or replaced it. */
     GONE = 'g',         /* Something new loses this name. */
     HARD_LINK = 'h',    /* The file's other name. */
-    STORE = 'S',     /* A folder of items on another file system. */
+    STORE = 'S',        /* A folder of items on another file system. */
     LOOK = 'l',      /* How; then size and time, or in CALLS a digest and whether it is exempt. */
     WROTE = 'w',     /* Whether it only appends, -, whether it is exempt. */
     STARTED = 'x',   /* A program. */
@@ -84,17 +86,17 @@ typedef struct {
 
 /* What the table knows of a file or folder. A *stamp* stands for a log's mark. */
 typedef struct {
-    long serial;      /* Unlike an inode's number, it is never used again. */
-    long born[2];     /* Stamps. */
-    long item[2];     /* The link that keeps it, once it has lost a name. */
-    long size, time;  /* As the job left it, if `is_known`. A time of 0 is not known. */
-    int rules;        /* The count of rules by which `is_tracked` was decided. */
-    int writers;      /* Calls under way. */
+    long serial;     /* Unlike an inode's number, it is never used again. */
+    long born[2];    /* Stamps. */
+    long item[2];    /* The link that keeps it, once it has lost a name. */
+    long size, time; /* As the job left it, if `is_known`. A time of 0 is not known. */
+    int rules;       /* The count of rules by which `is_tracked` was decided. */
+    int writers;     /* Calls under way. */
     bool is_tracked;
-    bool is_output;   /* The script's standard output or error. */
+    bool is_output; /* The script's standard output or error. */
     bool is_known, is_dirty;
-    bool is_spared;   /* It is a recorded call's output, and is kept if it loses its name. */
-    bool is_blind;    /* The job may write it with no call that is seen. */
+    bool is_spared; /* It is a recorded call's output, and is kept if it loses its name. */
+    bool is_blind;  /* The job may write it with no call that is seen. */
 } Inode;
 
 /* A name in a folder. */
@@ -123,7 +125,7 @@ typedef struct {
     } wanted; /* What is missing, if the call says that something is. */
     bool holds_lock, is_tracked;
     enum { ENDS_SIMPLY, ENDS_OPEN, ENDS_NAMING, ENDS_WRITE, ENDS_APPEND, ENDS_CONNECTION } ending;
-    int at;           /* The descriptor, or with `path` what the call leaves in place. */
+    int at; /* The descriptor, or with `path` what the call leaves in place. */
     const char *path;
     bool is_birth, is_link;
     bool syncs; /* It takes a name from something that is old to LOG. */
@@ -137,7 +139,17 @@ typedef struct {
 /* A system call that changes a file through a descriptor. */
 typedef struct {
     int number;
-    enum { WRITES, WRITES_PARTS, COPIES, TRUNCATES, ALLOCATES, SYNCS, DESCRIBES, MAPS, CLOSES } action;
+    enum {
+        WRITES,
+        WRITES_PARTS,
+        COPIES,
+        TRUNCATES,
+        ALLOCATES,
+        SYNCS,
+        DESCRIBES,
+        MAPS,
+        CLOSES
+    } action;
     int file, size, offset; /* Positions of arguments. The last two are 0 if it has none. */
 } FileCall;
 
@@ -156,8 +168,8 @@ typedef struct {
         if (!is_observed())                                                                        \
             result_ = (work);                                                                      \
         else                                                                                       \
-            for (Call call_ = {0};                                                                 \
-                 end_call(&call_, result_ = begin_call(&call_, number, with) < 0 ? -1 : (work));) {} \
+            for (Call call_ = {0}; end_call(                                                       \
+                     &call_, result_ = begin_call(&call_, number, with) < 0 ? -1 : (work));) {}    \
         result_;                                                                                   \
     })
 

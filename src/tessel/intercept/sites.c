@@ -163,7 +163,8 @@ void add_rule(const char *prefix, bool is_tracked) {
 }
 
 static Key key_of(const struct statx *status) {
-    return (Key){INODE, (uint64_t)status->stx_dev_major << 32 | status->stx_dev_minor, status->stx_ino,
+    return (Key){INODE, (uint64_t)status->stx_dev_major << 32 | status->stx_dev_minor,
+                 status->stx_ino,
                  status->stx_mask & STATX_BTIME ? nanoseconds_of(status->stx_btime) : 0};
 }
 
@@ -190,6 +191,6 @@ Name *name_of(const Site *site) {
 
 /* Whether it is a store, or one of the drafts that Tessel keeps beside a file. */
 bool is_hidden_name(const char *name) {
-    return is_tessels(name) &&
-           (!strncmp(name, STORE_NAME + 1, strlen(STORE_NAME + 1)) || strspn(name + 8, "0123456789abcdef") == 16);
+    return is_tessels(name) && (!strncmp(name, STORE_NAME + 1, strlen(STORE_NAME + 1)) ||
+                                strspn(name + 8, "0123456789abcdef") == 16);
 }
