@@ -137,7 +137,7 @@ def random_scene(top):
         return chance.choice(
             [
                 *[f"save({path!r}, {text})"] * 4,
-                f"save({path!r}, {text} * 400_000)",
+                f"save('{top}/large.txt', {text} * 400_000)",  # The script never changes it.
                 f"extend({path!r}, {text})",
                 f"save('{top}/sub/c.txt', {text}); scheduler.pause(); sync('{top}/sub/c.txt')",
                 f"delete({path!r})",
@@ -188,6 +188,18 @@ RACES = {
         ["delete('out/sub/a.txt')"],
         ("list", "out"),
         [],
+        "",
+    ),
+    "a-later-write-of-the-folder-takes-in-a-pending-output": (
+        ["save('out/old/a.txt', 'new')", "save('out/old/sub/b.txt', 'new')"],
+        ("list", "out/old"),
+        ["fill('out/old', 'newer')"],
+        "task task retire task task retire",
+    ),
+    "a-later-output-lies-in-an-earlier-pending-folder": (
+        ["fill('out/sub', 'new')"],
+        ("test", "out/sub"),
+        ["save('out/sub/a.txt', 'newer')"],
         "",
     ),
     "a-pending-folder-lacks-a-file-that-the-disk-has": (

@@ -63,6 +63,9 @@ class History:
             0  #: The last ticket whose writes are in the table. Its task may be done first.
         )
         self.left: dict[int, Left] = {}  #: By version, for as long as a later write may ask.
+        #: By folder: the paths that are, or lead to, entries that a whole folder's write has
+        #: replaced. Each has the ticket of the last such write. The disk's lock guards it.
+        self.absorbed: dict[str, dict[str, int]] = {}
         self._sweep_at = _TRIM_STEP
         self._tickets, self._versions = array("q"), array("q")
         self._paths: list[str] = []
@@ -82,10 +85,19 @@ class History:
         self._tickets.append(ticket)
         self._versions.append(version)
         self._paths.append(path)
+        if path not in self._table.entries:
+            for each in path, *parents(path):
+                self.absorbed.setdefault(each.rpartition("/")[0], {})[each] = ticket
         if len(self._paths) > self._trim_at:
             count = bisect_left(self._tickets, self.safe_until())
             with self._disk.lock:
                 del self._tickets[:count], self._versions[:count], self._paths[:count]
+                settled = self._link.settled
+                self.absorbed = {
+                    folder: live
+                    for folder, paths in self.absorbed.items()
+                    if (live := {each: at for each, at in paths.items() if at >= settled})
+                }
             self._trim_at = len(self._paths) + _TRIM_STEP
 
     def note_left(self, ticket: int, offset: int, mode: int, size: int) -> None:
@@ -127,6 +139,9 @@ class History:
         start = bisect_left(self._tickets, ticket)
         pairs = zip(self._versions[start:], self._paths[start:], strict=False)
         return [pair for pair in pairs if pair[1] in paths]
+
+    def absorbed_since(self, ticket: int, folder: str) -> list[str]:
+        return [path for path, at in self.absorbed.get(folder, {}).items() if at >= ticket]
 
     def replaced_by(self, ticket: int, path: str) -> int:
         """Return the version of a path that a task replaces, or 0. Hold the disk's lock."""

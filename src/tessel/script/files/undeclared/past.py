@@ -167,13 +167,16 @@ class Past:
 
     def at(self, path: str, ticket: int) -> Held:
         held = self._at(path, ticket)
+        absorbed = self._history.absorbed_since(ticket, path) if held.sight == MISSING else ()
+        if any(self.at(each, ticket).sight != MISSING for each in absorbed):
+            return Held(FOLDER, is_declared=True)
         is_later = self._brought.get(path.rpartition("/")[0], {}).get(path, 0) > ticket
         if held.sight == FOLDER and is_later:
             return Held(MISSING)
         return held
 
     def _at(self, path: str, ticket: int) -> Held:
-        if not (self._changes or self._watched or self._table.entries):
+        if not (self._changes or self._watched or self._table.entries or self._history.absorbed):
             return self.now(path)
         steps = path, *parents(path)
         for step in steps:
@@ -185,6 +188,8 @@ class Past:
         if pending := self._table.above(path):
             place = self._disk.old_content(pending[-1]) + path[len(pending[-1]) :]
             return self._declared(steps, ticket) or self.now(place)
+        if self._were_pending.get(path, 0) > ticket and (known := self._declared(steps, ticket)):
+            return known  # A folder's write has replaced it, and is about to be entered.
         held = self.now(path)
         inside = self._table.inside(path) if held.sight == MISSING else ()
         if any(self._needed_folder(each, ticket) for each in inside):
@@ -249,14 +254,15 @@ class Past:
         """Return the paths in a folder for which `at` may not give what the disk has."""
         pending = self._table.below.get(folder, {}).copy()
         brought = self._brought.get(folder, {}).copy()
-        return {*self._changed_in.get(folder, ()), *pending, *brought}
+        absorbed = self._history.absorbed_since(self._link.settled, folder)
+        return {*self._changed_in.get(folder, ()), *pending, *brought, *absorbed}
 
     def _begin_pending(self, path: str, entry: Entry) -> None:
         if path in self._watched:  # From now on, what changes there is no doing of the script's.
             with self._disk.lock, unwatched:
                 self.stop_watching(path, entry.ticket)
         brought, settled, below = self._brought, self._link.settled, self._table.below
-        if path.rpartition("/")[0] in below or settled >= entry.ticket:
+        if path.rpartition("/")[0] in below or settled >= entry.ticket or self._table.covers(path):
             return
         while self._bringing and self._bringing[0][0] <= settled:
             ticket, above, folder = self._bringing.popleft()
