@@ -120,3 +120,26 @@ def test_a_later_trial_finds_what_the_first_ones_missed(cluster, tmp_path):
     assert stopped.status == 1 and "Earlier calls were not checked" in stopped.stderr, str(stopped)
     (tmp_path / "first").unlink()
     assert cluster.runner.run(tmp_path).stdout == expected
+
+
+def test_a_crash_that_the_state_does_not_mend_is_raised_after_one_more_run(cluster, tmp_path):
+    script = """
+        import ctypes, os, sys
+        from tessel import TaskCrashed, sync, task
+        os.system("cc -shared -fPIC model.c -o model.so")
+        model = ctypes.CDLL("./model.so")
+        @task
+        def run(member):
+            print("ran", member, file=sys.stderr)
+            return model.run(member)
+        results = [run(1), run(0)]
+        try:
+            sync(results)
+        except TaskCrashed as error:
+            print(results[0], "SIGILL" in str(error) or "SIGTRAP" in str(error))
+        """
+    source = "static int last; int run(int m) { if (!m) __builtin_trap(); return last = m; }"
+    write_files(tmp_path, {"model.c": source, SCRIPT: script})
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.stdout == "1 True\n", str(outcome)
+    assert 2 <= outcome.stderr.count("ran 0") <= 3  # It is first found alone, if it was not.

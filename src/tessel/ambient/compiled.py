@@ -60,7 +60,8 @@ class Loaded(Library):
     def __init__(self, path: str, entry: loader.Entry, module: ModuleType | None) -> None:
         file, base = elf.read(path), entry.base
         functions = file.exports if module is None else set(_names_in(module))
-        super().__init__(entry.name, functions, runtimes.used_by(path, file.imports))
+        slots = [(name, base + slot) for name, slot in file.slots]
+        super().__init__(entry.name, functions, runtimes.used_by(path, dict(slots)))
         self.is_users = _is_users(path)
         #: Whether its code runs only when it is asked for.
         self.is_inert = module is None or _is_f2pys(module)
@@ -71,7 +72,7 @@ class Loaded(Library):
         first = base + min((start for start, _ in file.code), default=0) & -heap.PAGE
         end = base + max(map(sum, file.code), default=0)
         self.code = range(first, end, heap.PAGE)  #: Its pages.
-        heap.follow(((name, base + slot) for name, slot in file.slots), path)
+        heap.follow(slots, path)
         self.memory = Memory(file, base, ctypes.addressof(entry), is_module=module is not None)
 
     def changes(self) -> Iterator[Change]:

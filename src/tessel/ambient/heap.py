@@ -7,14 +7,13 @@ before it. Memory is read through /proc, where an address that has gone is an er
 
 import contextlib
 import ctypes
-import mmap
 import os
 import struct
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from tessel.ambient import _blocks
+from tessel.ambient import _blocks, loader
 
 LOWEST, HIGHEST = 2**22, 2**48  #: Of the addresses that memory can be given.
 #: Below this, a word is far likelier to be an ordinary number than an address.
@@ -96,9 +95,7 @@ def follow(slots: Iterable[tuple[str, int]], path: str) -> None:
                 _blocks.set_new(
                     ctypes.cast(ctypes.PyDLL(path)["_Znwm"], ctypes.c_void_p).value or 0
                 )
-            page = map(ctypes.c_size_t, (slot - slot % PAGE, PAGE))
-            _libc.mprotect(*page, mmap.PROT_READ | mmap.PROT_WRITE)
-            ctypes.c_size_t.from_address(slot).value = hook
+            loader.redirect(slot, hook)
 
 
 def is_mapped(address: int) -> bool:

@@ -1,6 +1,7 @@
 """What the dynamic loader knows of this process's libraries."""
 
 import ctypes
+import mmap
 import os
 from collections.abc import Iterator
 
@@ -40,3 +41,10 @@ def library_at(address: int) -> tuple[str, int]:
         return "", 0
     found = Entry.from_address(entry.value)
     return found.name, found.base
+
+
+def redirect(slot: int, function: int) -> None:
+    """Have a library call another function in place of one that it imports."""
+    page = map(ctypes.c_size_t, (slot - slot % mmap.PAGESIZE, mmap.PAGESIZE))
+    _libc.mprotect(*page, mmap.PROT_READ | mmap.PROT_WRITE)
+    ctypes.c_size_t.from_address(slot).value = function

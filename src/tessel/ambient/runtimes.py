@@ -7,13 +7,16 @@ import ctypes
 import functools
 import struct
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+from tessel.ambient import loader
 
 #: Functions that draw from a generator of the C library, and those that seed it.
 RAND = {"rand", "random"}, {"srand", "srandom", "initstate"}
 RAND48 = {"drand48", "lrand48", "mrand48"}, {"srand48", "seed48", "lcong48"}
 FORTRAN_OPENS = {"_gfortran_st_open", "_gfortran_st_read"}
-_FORTRAN_SEED = "_gfortran_random_seed_i4"
+_FORTRAN_SEEDERS = {f"_gfortran_random_{name}" for name in ("seed_i4", "seed_i8", "init")}
+_Seeder, _SEED_BYTES = ctypes.CFUNCTYPE(None, *[ctypes.c_void_p] * 3), 4 * 64
 #: Asking for one takes 0.3 us at each call. A `newunit` shows in the variable that holds it.
 _UNITS = [unit for unit in range(1, 100) if unit not in (5, 6)]
 _libc = ctypes.PyDLL(None)
@@ -29,14 +32,14 @@ class Part(NamedTuple):
     write: Callable[[bytes], object] | None = None
 
 
-def used_by(path: str, imports: set[str]) -> Iterator[Part]:
+def used_by(path: str, slots: dict[str, int]) -> Iterator[Part]:
+    """`slots` hold the addresses of what the library imports."""
+    imports = set(slots)
     yield from (part for (draws, _), part in C_GENERATORS if draws & imports)
-    if any(name.startswith("_gfortran_random_r") for name in imports):
-        handle = ctypes.PyDLL(path)
-        if hasattr(handle, "_gfortran_random_init"):  # Before version 9, arrays were otherwise.
-            reseed = functools.partial(handle[_FORTRAN_SEED], None, None, None)
-            seed = functools.partial(_fortran_seed, handle)
-            yield Part("Fortran's generator", seed, reseed, seed)
+    is_random = any(name.startswith("_gfortran_random_") for name in imports)
+    # Before version 9, arrays were otherwise.
+    if is_random and hasattr(handle := ctypes.PyDLL(path), "_gfortran_random_init"):
+        yield _fortrans.join(handle, slots)
     if imports & FORTRAN_OPENS and hasattr(handle := ctypes.PyDLL(path), "_gfortran_fnum_i4"):
         yield _fortran_units(handle)
 
@@ -64,11 +67,49 @@ def _rand48() -> bytes:
     return state
 
 
-def _fortran_seed(handle: ctypes.PyDLL, new: bytes = b"") -> bytes:
-    seed = ctypes.create_string_buffer(new, 4 * 64)
-    array = struct.pack("PnNibbhnnnn", ctypes.addressof(seed), -1, 4, 0, 1, 1, 0, 4, 1, 1, 64)
-    handle[_FORTRAN_SEED](None, *((array, None) if new else (None, array)))
-    return seed.raw
+class _FortranGenerator:
+    """Until it is seeded, each process has a stream of its own, and that is no state."""
+
+    def __init__(self) -> None:
+        self._is_seeded = False
+        self._hooks: list[Any] = []
+
+    def join(self, handle: ctypes.PyDLL, slots: dict[str, int]) -> Part:
+        self._seed = handle["_gfortran_random_seed_i4"]
+        for name in slots.keys() & _FORTRAN_SEEDERS:
+            self._hooks.append(hook := _Seeder(functools.partial(self._on_seed, handle[name])))
+            loader.redirect(slots[name], ctypes.cast(hook, ctypes.c_void_p).value or 0)
+        return Part("Fortran's generator", self._read, self._reset, self._write)
+
+    def _on_seed(self, function: Any, first: int | None, put: int | None, get: int | None) -> None:
+        function(*map(ctypes.c_void_p, (first, put, get)))
+        if function.__name__.endswith("init"):
+            self._is_seeded = bool((first or 0) & 0xFFFFFFFF)  # Whether it is to be repeatable.
+        elif not (first or get):
+            self._is_seeded = bool(put)
+
+    def _read(self) -> bytes:
+        if not self._is_seeded:
+            return b""
+        self._seed(None, None, _array_of(seed := ctypes.create_string_buffer(_SEED_BYTES)))
+        return seed.raw
+
+    def _write(self, data: bytes) -> None:
+        seed = ctypes.create_string_buffer(data, _SEED_BYTES)
+        self._seed(None, _array_of(seed), None)
+        self._is_seeded = True
+
+    def _reset(self) -> None:
+        self._seed(None, None, None)
+        self._is_seeded = False
+
+
+def _array_of(seed: Any) -> bytes:
+    """Return gfortran's descriptor of an array of integers."""
+    return struct.pack("PnNibbhnnnn", ctypes.addressof(seed), -1, 4, 0, 1, 1, 0, 4, 1, 1, 64)
+
+
+_fortrans = _FortranGenerator()
 
 
 def _fortran_units(handle: ctypes.PyDLL) -> Part:

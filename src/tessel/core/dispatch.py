@@ -209,6 +209,7 @@ class Dispatcher:
         elif len(unit.tasks) > 1:  # Nobody is blamed until the culprit has been found alone.
             self._planner.alone.update(unit.tasks)
         elif not self._may_retry(first):
+            self._forwarding.note_crash(first)
             self._commits.crashed(unit, message.detail + message.remains)
             return
         self._commits.lose(unit)

@@ -166,7 +166,13 @@ class Master:
                     graph.blobs.drop(blob)
             case script.Fetch():
                 self.deliveries.fetch(message)
-            case script.Retired() | script.Redo() | script.Distrust() | script.Untrack():
+            case (
+                script.Retired()
+                | script.Redo()
+                | script.Distrust()
+                | script.Suspect()
+                | script.Untrack()
+            ):
                 self._retiring.on_script(message)
             case script.Measure(request):
                 self._measures.append(request)

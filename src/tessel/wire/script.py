@@ -159,6 +159,15 @@ class Distrust(Message):
     site: int
 
 
+class Suspect(Message):
+    """This site's calls may crash for want of what earlier ones left in their process.
+
+    Such a crash is withheld, as if the task had used undeclared files, until it has retired.
+    """
+
+    site: int
+
+
 class Untrack(Message):
     """Tasks may use this path, and all below it, in place and unwatched."""
 
@@ -177,6 +186,7 @@ ToMaster = (
     | Measure
     | Redo
     | Distrust
+    | Suspect
     | Untrack
     | Start
     | Define

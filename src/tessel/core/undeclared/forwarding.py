@@ -50,6 +50,9 @@ class Forwarding:
         """Whether the script has said when the task must run, or what it must find."""
         return task in self._extra or task in self.priming.by_task or self._order.is_held(task)
 
+    def note_crash(self, task: int) -> None:
+        self._order.note_crash(task)
+
     def note_miss(self, kind: int) -> None:
         (self._greedy if kind in self._missed else self._missed).add(kind)
         self._refusals[kind] = -1

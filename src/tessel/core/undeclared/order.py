@@ -26,6 +26,7 @@ class Order:
         #: A failed task's ticket, if the script retires no more for as long as it has not seen it.
         self.behind = 0
         self.sites: set[int] = set()  #: Whose calls run only when all before them have retired.
+        self.suspects: set[int] = set()  #: Sites whose crashes the script has to look at first.
         self._held: set[int] = set()
         self._turns: list[int] = []  # The same, as a heap.
         self._unretired: deque[tuple[int, int]] = deque()  # Sent reports: last ticket, and bytes.
@@ -44,7 +45,7 @@ class Order:
         """The script has these reports. It answers only those that tell of undeclared files."""
         if self.is_waiting:
             self._last_sent_user = max(
-                [self._last_sent_user, *(r.ticket for r in reports if r.uses)]
+                [self._last_sent_user, *(r.ticket for r in reports if r.uses or r.crash)]
             )
         if self._last_sent_user < self.retired:
             self.advance(settled)
@@ -61,6 +62,12 @@ class Order:
         """These tasks have run or been skipped, and have reports."""
         size = self._graph.versions.size
         self.last_user = max([self.last_user, *(each for each in tickets if tag_of(size[each]))])
+
+    def note_crash(self, task: int) -> None:
+        tasks = self._graph.tasks
+        if tasks.site[task] in self.suspects:
+            tasks.last_user[task] = tasks.ticket[task]
+            self.last_user = max(self.last_user, tasks.ticket[task])
 
     def advance(self, ticket: int) -> None:
         graph, tasks = self._graph, self._graph.tasks

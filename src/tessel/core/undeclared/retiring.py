@@ -33,7 +33,8 @@ class Retiring:
         self.stops_dispatch = False  #: Lest what has just been squashed be sent again.
 
     def on_script(
-        self, message: script.Retired | script.Redo | script.Distrust | script.Untrack
+        self,
+        message: script.Retired | script.Redo | script.Distrust | script.Suspect | script.Untrack,
     ) -> None:
         match message:
             case script.Retired(ticket, behind, primers):
@@ -47,6 +48,8 @@ class Retiring:
                 self._deliveries.reports_wait = True
             case script.Distrust(site):
                 self._forwarding.reserve.trust.ban(site)
+            case script.Suspect(site):
+                self._order.suspects.add(site)
             case script.Untrack(path):
                 self._forwarding.untracked.append(path)
 

@@ -66,7 +66,7 @@ class Homebound:
                     first = library.name  # If it changes nothing, later calls need not stay.
         changed = (library.name for library in self._used if self._heir.is_changed(library))
         if (reason := self.always or first or next(changed, None)) is None:
-            self._heir.expect(self._site, self._used)
+            self._heir.expect(self._site, self._used, self._words)
         return reason
 
     def run(self, task: Task, args: Any, kwargs: Any, caller: FrameType, library: str) -> Any:

@@ -53,6 +53,23 @@ static void tell(Wire *wire) {
     PyGILState_Release(lock);
 }
 
+/* The earlier handler may pass the fault back, if it had found this one in place. */
+static void pass_on(int number, siginfo_t *about, void *context) {
+    static __thread __attribute__((tls_model("initial-exec"))) int is_passing;
+    if (is_passing || previous.sa_handler == SIG_DFL || previous.sa_handler == SIG_IGN) {
+        signal(SIGSEGV, SIG_DFL);
+        raise(SIGSEGV);
+        return;
+    }
+    is_passing = 1;
+    if (previous.sa_flags & SA_SIGINFO) {
+        previous.sa_sigaction(number, about, context);
+    } else {
+        previous.sa_handler(number);
+    }
+    is_passing = 0;
+}
+
 static void on_fault(int number, siginfo_t *about, void *context) {
     int error = errno;
     for (Wire *wire = wires; about->si_code == SEGV_ACCERR && wire < wires + count; wire++) {
@@ -63,10 +80,7 @@ static void on_fault(int number, siginfo_t *about, void *context) {
             return;
         }
     }
-    sigaction(SIGSEGV, &previous, NULL);
-    if (about->si_code <= 0) { /* It was sent, and so will not come again by itself. */
-        raise(SIGSEGV);
-    }
+    pass_on(number, about, context);
 }
 
 static PyObject *arm(PyObject *module, PyObject *args) {
@@ -98,6 +112,10 @@ static PyObject *disarm(PyObject *module, PyObject *unused) {
         if (wire->is_armed) {
             set_armed(wire, 0);
         }
+    }
+    struct sigaction last;
+    if (sigaction(SIGSEGV, NULL, &last) == 0 && last.sa_sigaction == on_fault) {
+        sigaction(SIGSEGV, &previous, NULL);
     }
     Py_CLEAR(listener);
     Py_RETURN_NONE;

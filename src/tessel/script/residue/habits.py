@@ -115,6 +115,8 @@ class Habits(msgspec.Struct, array_like=True):
         """Return what a call leaves line by line, or None if only a trial can tell."""
         if (record := self._record(meeting)) is None or not self.has_passed(meeting):
             return None
+        if meeting.truth.pieces is None and record.is_overwritten and Way.REPLACES in record.ways:
+            return meeting.end
         values = [_WAYS[way](meeting) for way in record.ways]
         if len({value.digest for value in values}) == 1:
             return values[0]

@@ -6,9 +6,11 @@ as through an array, are brought up to date by each sync that leaves no task unf
 """
 
 import atexit
+import faulthandler
+import functools
 import os
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Set
 from types import FrameType
 from typing import Any
 
@@ -62,10 +64,13 @@ class Heir:
         self.objects = judge.objects
         self._copies: dict[compiled.Library, _Copy] = {}
         self._offered: State = judge.state
+        self._words: dict[int, Set[str]] = {}  # By site.
         self._is_closed = False
         hooks.assigning = lambda owner: _Assignment(self, owner)
         hooks.is_within_reach = self.is_within_reach
         compiled.on_load.append(self._on_load)
+        for name in "enable", "disable":  # Each takes the signal that the tripwire needs.
+            setattr(faulthandler, name, self._unarmed(getattr(faulthandler, name)))
         atexit.register(self._close)
         os.register_at_fork(before=self._before_fork, after_in_child=self._close)
 
@@ -81,12 +86,14 @@ class Heir:
             return library.is_changed()
         return bool(residue.differing(copy.state(), copy.found))
 
-    def expect(self, site: Site, named: Iterable[compiled.Library]) -> None:
-        """A call is about to be submitted, whose code names these libraries."""
+    def expect(self, site: Site, named: Iterable[compiled.Library], words: Set[str]) -> None:
+        """A call is about to be submitted, whose words name these libraries."""
+        self._words[site.number] = words
         for library in compiled.LIBRARIES:
             is_writer = any(site.number in self._judge.writers.get(h, ()) for h in library.holders)
             if is_writer or library in named:
                 self._copy(library).awaited = self._link.next_ticket
+                self._judge.expect(site.number)
             elif self._copy(library).may_have_changed:
                 self._copy(library).may_have_changed = False
                 if self.is_changed(library):
@@ -100,7 +107,7 @@ class Heir:
                 self._output.drain_past_failure()
             copy.may_have_changed, copy.spans = copy.can_tell, None
             self._judge.used_before |= dict.fromkeys(copy.library.holders, self._link.next_ticket)
-            if (lost := self._take_on(copy)) is not None:
+            if (lost := self._take_on(copy, self._spared(copy.library))) is not None:
                 raise self._judge.refusal([], lost, f"the script, at {where},")
 
     def is_within_reach(self, array: np.ndarray) -> bool:
@@ -116,12 +123,8 @@ class Heir:
 
     def assign(self, owner: Any, name: str, value: object) -> None:
         """Set one of f2py's variables. That need not wait, since it replaces what tasks leave."""
-        _tripwire.disarm()
-        try:
-            setattr(owner, name, value)
-            address = getattr(getattr(getattr(owner, name), "ctypes", None), "data", 0)
-        finally:
-            self._arm()
+        self._unarmed(setattr)(owner, name, value)
+        address = getattr(getattr(self._unarmed(getattr)(owner, name), "ctypes", None), "data", 0)
         for library in compiled.loaded():
             for variable in library.memory.named(f"_MOD_{name}", address):
                 size = library.memory.extent_of(variable)[1]
@@ -137,7 +140,20 @@ class Heir:
             self._copies[library] = _Copy(library)
         return self._copies[library]
 
-    def _take_on(self, copy: _Copy) -> Variable | str | None:
+    def _spared(self, library: compiled.Library) -> Set[Variable]:
+        """Return the variables that the script's running code can do without, if they are lost.
+
+        Trials have shown that of the tasks' routines, so it must name no others.
+        """
+        frame: FrameType | None = sys._getframe()
+        while frame is not None and not sources.is_users(frame.f_code.co_filename):
+            frame = frame.f_back
+        named = library.functions.intersection(frame.f_code.co_names if frame else ())
+        sites = self._judge.writers.get(library.name, ())
+        tried = set[str]().union(*(self._words.get(site, ()) for site in sites))
+        return self._judge.unread if named and named <= tried else frozenset()
+
+    def _take_on(self, copy: _Copy, spared: Set[Variable] = frozenset()) -> Variable | str | None:
         """Return what cannot be had, if anything."""
         library = copy.library
         if self._link.settled >= self._link.next_ticket:
@@ -145,14 +161,13 @@ class Heir:
         state = residue.held_by(self._judge.state, library.holders)
         if not (news := residue.differing(state, copy.taken)):
             return None
-        if lost := [
-            v for v, value in state.items() if value.pieces is None or not value.can_travel
-        ]:
-            return max(lost)
+        lost = {v for v, value in state.items() if value.pieces is None or not value.can_travel}
+        if lost - spared:
+            return max(lost - spared)
         # What the script has set in place, it has set after the calls that left these.
         own = set(residue.differing(copy.state(), copy.found or {}))
         self._forget(copy, own)
-        wanted = {v: value for v, value in state.items() if v not in own}
+        wanted = {v: value for v, value in state.items() if v not in own and v not in lost}
         if not keepers.give(library, wanted, copy.writer, reset=set(news) - own):
             return library.name
         library.was_called |= bool(own)
@@ -176,6 +191,17 @@ class Heir:
     def _arm(self) -> None:
         for index, library in enumerate(() if self._is_closed else compiled.loaded()):
             _tripwire.arm(index, library.code.start, len(library.code) * heap.PAGE, self._on_use)
+
+    def _unarmed(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(function)
+        def call(*args: Any, **kwargs: Any) -> Any:
+            _tripwire.disarm()
+            try:
+                return function(*args, **kwargs)
+            finally:
+                self._arm()
+
+        return call
 
     def _on_load(self, library: compiled.Library) -> None:
         """Any call so far may have loaded it too."""

@@ -14,7 +14,7 @@ from tessel.script.residue.starts import Starts
 from tessel.script.sites import Site, Sites
 from tessel.values import residue
 from tessel.values.residue import FRESH, Left, Start, State, Value, Variable
-from tessel.wire.script import Distrust, Report
+from tessel.wire.script import Distrust, Report, Suspect
 
 _NOTE = "residue."
 #: A line runs in order once it has needed this many primings, each after only a few calls.
@@ -24,6 +24,7 @@ _SAMPLE_CALLS, _SAMPLE_PAUSE = 32, 16
 #: Tickets stay until the job ends. Past this much residue, a trusted line's have only a little.
 _STORED_BYTES, _LITTLE_BYTES, _MOST_BYTES = 2**30, 2048, 2**30
 _MOST_ATTEMPTS, _FIRST_SWEEP = 12, 64
+_OWN_DOING = "was ended by", "ended its process"  # A crash, as against a limit that was reached.
 
 
 def home_note(site: Site) -> str:
@@ -91,11 +92,15 @@ class Judge:
         self.changed_before: dict[str, int] = {}  #: The same, if it has changed it.
         #: What the script has set for itself, each with the next call's ticket and a test.
         self.overridden: deque[tuple[int, Callable[[Variable], bool]]] = deque()
+        self.unread: set[Variable] = set()  #: Trials have shown calls to overwrite these unread.
         self._samples: State = {}  # The last known value of each variable.
         self._lines: dict[tuple[int, int], _Line] = {}
         self._trial: _Trial | None = None
         self._attempts, self._stored = (0, 0), 0
         self._sweep_at = _FIRST_SWEEP
+        self._suspects: set[int] = set()  # Sites.
+        self._last_calls: dict[int, int] = {}  # By site: that call's ticket, or a little less.
+        self._served: set[int] = set()  # Those that have had a run from the true state.
         self._distrusted: set[int] = set()
 
     def accepts(self, report: Report, data: bytes) -> bool:
@@ -107,6 +112,7 @@ class Judge:
         if left.changes and report.site not in self._distrusted:  # It may get a trial at any time.
             self._distrusted.add(report.site)
             self._link.tell(Distrust(report.site))
+        self._suspect(report.site)
         line = self._line(left.code, site)
         line.names = names
         run = _Run(report, left, [self._samples, line.primer.state])
@@ -126,15 +132,37 @@ class Judge:
             self._compare_again(line, trial, run)
         return not self.starts.takes_back
 
-    def note_crash(self, report: Report) -> None:
-        """A trial may crash for want of what could not travel, which is no fault of the task's."""
+    def expect(self, site: int) -> None:
+        """Come before each call that seems to use a compiled library."""
+        self._last_calls[site] = self._link.next_ticket
+        self._suspect(site)
+
+    def _suspect(self, site: int) -> None:
+        if site not in self._suspects:
+            self._suspects.add(site)
+            self._link.tell(Suspect(site))
+
+    def accepts_crash(self, report: Report) -> bool:
+        """A call that dies leaves no ticket, so it gets one more run, from the whole state."""
         trial, site = self._trial, self._sites.by_number[report.site]
         if trial and trial.first.report.ticket == report.ticket and not trial.is_exact:
-            self._link.stop(
-                f"the task {site.name}, called at {site.file}:{site.line}, crashed with part of"
-                f" what earlier tasks have left in {trial.first.left.holders[0]}. Have each call"
-                " set up and close all that it needs"
+            raise self._refusal(trial.first, self._truth(trial.first))
+        self.catch_up(report.ticket)
+        state = {v: value for v, value in self.state.items() if v.kind == v}
+        is_own_doing = report.crash.startswith(_OWN_DOING) and report.floor >= 0
+        if not (state and is_own_doing and report.site in self._suspects - self._served):
+            return True
+        self._served.add(report.site)
+        if not (_can_travel(state) and _is_known(state)):
+            self._link.on_notice(
+                f"{site.name} ({site.file}:{site.line}) may have crashed for want of what earlier"
+                f" tasks left in {max(state).holder}, which cannot be sent. Set it up in each"
             )
+            return True
+        self.starts.prime(report.site, Start(state), self.objects.names_in(report.ticket))
+        self.starts.run_again(report, Start(state, _MOST_BYTES))
+        self.starts.take_back_later(report.site, in_order=False)
+        return False
 
     def catch_up(self, ticket: int) -> None:
         """All calls before this one have retired."""
@@ -175,8 +203,16 @@ class Judge:
         outcomes = {meeting.variable: line.habits.outcome(meeting) for meeting in meetings}
         is_trusted = bool(meetings) and None not in outcomes.values() and not line.habits.is_ordered
         is_due = line.untried >= line.next_sample[0] and time.monotonic() >= line.next_sample[1]
-        if is_trusted and not (is_due and run.is_whole and run.report.floor >= 0):
+        is_new = run.report.floor >= 0
+        # Whatever comes after a line's last call may need the values that it left.
+        is_last = is_new and run.report.ticket >= self._last_calls.get(run.report.site, math.inf)
+        if (
+            is_trusted
+            and not (is_due and run.is_whole and is_new)
+            and not (is_last and needs_values)
+        ):
             line.untried += 1
+            self.unread.update(meeting.variable for meeting in meetings if meeting.is_written)
             self._retire(line, run, outcomes)
         elif not run.is_whole and asked.most_bytes != _MOST_BYTES:
             self.starts.run_again(run.report, Start(self._sample(run.start), _MOST_BYTES))
@@ -264,7 +300,9 @@ class Judge:
             variable, found = meeting.variable, second.end.get(meeting.variable, FRESH)
             is_own = variable in noisy or (trial.start.is_repeated and meeting.is_written)
             given = trial.start.state.get(variable, FRESH)
+            self.unread.update([variable] * meeting.is_written)
             line.habits.learn(meeting, given, None if is_own else found)
+        self._served.add(trial.first.report.site)
         now, line.primings = time.monotonic(), 0
         line.next_sample = line.untried + _SAMPLE_CALLS, now + _SAMPLE_PAUSE * (now - trial.began)
         self._link.note(line.note, habits.encode(line.habits))

@@ -75,10 +75,7 @@ class Retirer:
         """Take a `Progress`, unless it can settle at once."""
         with self._changed:
             self._reported = settled
-            for report in reports:
-                if report.crash:
-                    self.judge.note_crash(report)
-            if not self._is_busy and not any(report.uses for report in reports):
+            if not self._is_busy and not any(report.uses or report.crash for report in reports):
                 self._failures += (report.ticket for report in reports if report.failed)
                 return False
             self._queue += map(Settled, reports)
@@ -204,6 +201,8 @@ class Retirer:
         """Return how many tasks can retire together, and what the next one read that is stale."""
         checker = Checker(self._past, self._written)
         for count, task in enumerate(batch):
+            if task.report.crash and not self.judge.accepts_crash(task.report):
+                return count, []
             if task.uses is None:
                 continue
             if not checker.can_tell(task):
