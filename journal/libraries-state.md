@@ -48,10 +48,15 @@ A worker refuses a later call that draws. It tells a draw from a cache by seedin
 - `logger.info("a {}", 0)` passed for a seeding, and the test for a draw printed its line again. Hence the fork.
 - Zarr writes on a thread of its own, so `zarr.create_array` seemed to do nothing outside. All threads are now heard, and a worker's step may write nothing.
 - OpenCV keeps its generator behind `pthread_getspecific`, and its functions name no module. nanobind's name one that does not exist.
+- `scipy.optimize.fmin(f, x)` as a statement would have been a step, and each worker would have run all the tasks in `f`. A call that calls a task is now left alone.
 - DuckDB's rows are out of a survey's reach. Once a function has changed compiled state, its later calls with other plain arguments count unseen.
 - 1,200 calls of `sklearn.set_config` in a loop took over 200 s: workers cannot go back, and each new one took all steps. Past 16, a
   setter's last number now takes the place of the one before. That is a guess by the function's name, and is confined to such loops. It takes 22 s, on a busy machine.
 
 ## Cost
 
-Not yet measured.
+A script that changes no library pays only for the way through `Homes.send`. The script's CPU time for a call of a plain task, old
+and new in turn, was 4.2, 4.7 and 4.7 µs against 6.6, 6.7 and 4.7. That is 0.004 points of a 50 ms task. The ensemble's own efficiency showed
+nothing, since the machine had a load of 100 on 32 cores: 64, 42 and 47% against 50, 51 and 59%.
+
+1,500 blocks of `torch.no_grad()` in a loop, with a call inside and after each, took 39 s there, of which about 12 were imports.

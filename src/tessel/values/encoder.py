@@ -19,7 +19,17 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, blanks, definitions, hooks, nodes, patches, reducers, singletons
+from tessel.values import (
+    arrays,
+    blanks,
+    definitions,
+    hooks,
+    literals,
+    nodes,
+    patches,
+    reducers,
+    singletons,
+)
 from tessel.values._walker import Walker
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
@@ -105,6 +115,8 @@ class Encoder(Walker):
         raise CannotTravel(f"it is a {type(value).__qualname__} that is made from itself")
 
     def _substitute(self, value: Any, mark: Any) -> Node:
+        if type(mark) is literals.Constant:
+            return nodes.CONSTANT, self.node(literals.original), [self._tuple(value, id(value))]
         node = self.node(mark)
         self.numbers[id(value)] = self.numbers[id(mark)]
         self.sealed.append((range(0), value))  # Keeps its id in use.

@@ -27,6 +27,7 @@ from tessel.values import (
     errors,
     finalizers,
     hooks,
+    literals,
     properties,
     recorder,
     setup,
@@ -425,7 +426,7 @@ class Executor:
             self._add(version, pieces)
 
     def _encode(self, group: list[Any]) -> codec.Encoding:
-        encoding = codec.Encoding(group)
+        encoding = codec.Encoding(group, literals.refer if literals.is_pickling else None)
         if self._has_scratch:
             self._sandbox.search(encoding)
         return encoding

@@ -13,7 +13,7 @@ from types import ModuleType
 from typing import Any
 
 from tessel.ambient.state import limit_numba_threads
-from tessel.values import caches, codec, definitions, places, setup
+from tessel.values import caches, codec, definitions, literals, places, setup
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
 from tessel.values.imports import Finder
@@ -148,6 +148,7 @@ class Program:
     def _add(self, key: str, name: str, data: bytes | None) -> None:
         owner, value = catalog.get(key), ABSENT if data is None else _static_value(key, name, data)
         value = value.code if type(value) is Body else value
+        literals.note_constant(value)
         definitions.write(owner, name, value)
         self._static.append((owner, name, value))
         if type(owner) is Namespace and value is not ABSENT:

@@ -103,6 +103,11 @@ def obey(name, *arguments):
     return _laws[name](*arguments)
 
 
+def drive(function):
+    _laws["driven"] = None
+    function()
+
+
 def consult(table):
     global _table
     _table = table

@@ -23,15 +23,18 @@ class Effects:
     """Until `end`, on any thread. It passes over imports, which each process makes."""
 
     def __init__(self) -> None:
-        self.acts = False  #: Whether it wrote a file, used the network or ran a program.
+        self.acts = False  #: Whether it wrote a file, used the network, or ran a program or a task.
         self.read = ""  #: A file of the user's that it read.
         self.keeps = ""  #: A thread that is all it did, or what it left open for writing.
         self._written: set[str] = set()
         self._sockets: list[Any] = []
         self._outer = _around.listen(self._hear)
+        under_way.append(self)
 
     def end(self) -> None:
-        _around.listen(self._outer)
+        if self in under_way:
+            under_way.remove(self)
+            _around.listen(self._outer)
         self.keeps = "" if self.acts or self.read else self.keeps
         if any(each.fileno() >= 0 for each in self._sockets):
             self.keeps = "a connection"
@@ -55,6 +58,16 @@ class Effects:
             self._written.add(os.path.realpath(path))
         elif is_user_file(path) and os.path.isfile(path):
             self.read = path
+
+
+under_way: list[Effects] = []
+
+
+def note_task() -> None:
+    """A call that calls a task is an optimizer or the script's `main`, and may last for hours."""
+    for effects in under_way[::-1]:
+        effects.acts = True
+        effects.end()
 
 
 @contextlib.contextmanager

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any
 
-from tessel.ambient.installed import packages, steps, surveys, wholeness
+from tessel.ambient.installed import outside, packages, steps, surveys, wholeness
 from tessel.script.ambient.installed import history, subclasses
 from tessel.script.ambient.installed.objects import Doubt, Trial, doubt_about
 from tessel.script.sites import Site
@@ -45,6 +45,8 @@ class Homes:
         """Submit a call, or else return what is to run it in the script."""
         if is_helper:
             return submit(args, kwargs)
+        if outside.under_way:
+            outside.note_task()
         if site.number not in self._met:
             self._met.add(site.number)
             subclasses.look()

@@ -232,7 +232,7 @@ class Watch:
                 return step_of(self._given, CALL, is_sure=is_sure, may_seed=may_seed and is_sure)
         except CannotTravel:
             problem = "gives it a value that cannot be sent"
-        if is_sure or effects.keeps:
+        if is_sure or effects.acts:  # Only then does it keep a file or a connection.
             self._give_up(problem)
         return None
 
