@@ -73,20 +73,21 @@ def test_a_job_that_moved_and_was_then_lost_starts_from_its_first_files(tmp_path
 
 
 CUT_OFF = """
-from tessel.script.files.disk import Disk
+from tessel.script.files.updates import Update
 
-def replace(self, *arguments, replace=Disk._replace):
-    replace(self, *arguments)
+def apply(self, apply=Update.apply):
+    base = apply(self)
     if os.path.exists("m/history"):
         os.kill(os.getpid(), 9)
+    return base
 
 @task
 def clear(folder: ReadWriteDir):
     os.remove(f"{folder}/history")
 
-if is_first := not os.path.exists("../began"):
+if is_first := not os.path.exists(untracked("../began")):
     Path("../began").touch()
-    Disk._replace = replace
+    Update.apply = apply
 model("m")
 if is_first:
     barrier()

@@ -249,3 +249,16 @@ def test_another_job_is_told_that_it_has_used_a_half_done_update(project):
     project.stop()
     assert "the unfinished job 'job'" in project.run("--title", "other").stderr
     assert "so has someone else" in project.refusal()
+
+
+def test_an_untracked_path_stays_though_its_folder_is_new(project):
+    project.write(
+        """
+        print(sorted(map(str, Path().glob("out/**/*"))), flush=True)
+        os.makedirs("out/cache", exist_ok=True)
+        run.exempt(os.path.abspath("out/cache"))
+        Path("out/cache/download").touch(); Path("out/result").touch()
+        """
+    )
+    project.stop()
+    assert project.run().stdout == "['out/cache', 'out/cache/download']\n"

@@ -6,7 +6,7 @@ from os import stat_result
 
 from tessel.undo import applying, asides, files, plans, rows, seals, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
-from tessel.undo.jobs import LoggedRun
+from tessel.undo.jobs import EXEMPT, LoggedRun
 from tessel.undo.metadata import Metadata
 from tessel.undo.plans import Plan, Restyle
 from tessel.undo.records import Kind, Record
@@ -18,7 +18,7 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
     """Refuse if that would undo a stranger's change, unless the user has chosen to."""
     doubtful = [path for path in seal.doubtful if files.exists(path)]
     records = run.records() + seals.as_new(seal.unlogged + doubtful)
-    model = Rewound(records, choice.kept_paths, is_copy=run.is_copy)
+    model = Rewound(records, [*choice.kept_paths, *_untracked(run, records)], is_copy=run.is_copy)
     set_aside = {run.relocate(item): run.relocate(path) for path, item in run.noted(asides.LIST)}
     for path, image in model.lost.items():
         if files.is_within(path := set_aside.get(path, path), choice.kept_paths):
@@ -46,6 +46,13 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
     if shared := [each.then for each in plan.rewrites if each.theirs]:
         notify(f"the rows that others added to {named(shared)} stay, and come before the job's")
     return plan
+
+
+def _untracked(run: LoggedRun, records: list[Record]) -> list[str]:
+    """Return the exempt paths that would otherwise go with a new folder."""
+    new = {each.path for each in records if each.kind == Kind.NEW}
+    exempt = filter(files.exists, map(run.relocate, run.noted(EXEMPT)))
+    return [path for path in exempt if files.is_within(path, new)]
 
 
 def _keep_new_modes(plan: Plan, model: Rewound, seal: Seal) -> None:

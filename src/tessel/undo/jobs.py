@@ -17,6 +17,7 @@ from tessel.undo.choices import Refused
 from tessel.undo.records import Kind, Log, Record
 
 FORMAT = 1
+EXEMPT = "exempt"  #: A run's list of the paths that it does not track.
 NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP
 
 

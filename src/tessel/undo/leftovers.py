@@ -37,7 +37,7 @@ def settle(index: Index, notify: Notify, *, may_return: bool = True) -> None:
     saver, returned = Saver(index.id), list[str]()
     for run, plan in undone_plans(index):
         later = [each for each in index.logged()[run.entry.number + 1 :] if _counts(each)]
-        is_edited = may_return and looks.is_edited_since(run)
+        is_edited = may_return and looks.is_edited_since(run) and not run.entry.is_withdrawn
         _Settling(index, plan, later, saver, returned, is_edited=is_edited).settle()
         if plan.kept:
             _save_originals(run, saver, plan.kept)

@@ -101,6 +101,7 @@ def missed_work(
     """
     since = takewhile(lambda each: each.entry.state != State.KEPT, reversed(run.index.logged()))
     undone = [each for each in since if each.entry.number < run.entry.number]
+    undone = [each for each in undone if not each.entry.is_withdrawn]
     if not (undone := list(filter(may_differ_from, undone))):
         return None
     uses = _Uses(run)

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 
 from tessel.undo import files, looks, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
-from tessel.undo.jobs import LoggedRun
+from tessel.undo.jobs import EXEMPT, LoggedRun
 from tessel.undo.records import Kind, Look, Record, changed_paths
 from tessel.undo.seals import Seal
 
@@ -74,7 +74,7 @@ def _unexplained(
     new = {each.path for each in records if each.kind == Kind.NEW} | set(seal.unlogged)
     explained = changed | {os.path.dirname(path) for path in changed} | set(seal.paths)
     explained |= {os.path.dirname(run.relocate(run.entry.script)), run.relocate(run.entry.script)}
-    spared = new | set(map(run.relocate, run.noted("exempt")))
+    spared = new | set(map(run.relocate, run.noted(EXEMPT)))
     outputs = {*files.outputs(), *map(run.relocate, run.entry.outputs)}
     explained |= outputs | set(map(os.path.dirname, outputs))
     used = changed | {e.path for e in records if e.kind == Kind.LOOK and e.a != Look.MISSED}

@@ -139,6 +139,7 @@ def better_than(run: LoggedRun) -> LoggedRun | None:
     for each in reversed(run.index.logged()[: run.entry.number + 1]):
         if each.entry.state == State.KEPT:
             break
-        if any(record.kind in CHANGES for record in each.log.records()):
+        has_changes = any(record.kind in CHANGES for record in each.log.records())
+        if has_changes and not each.entry.is_withdrawn:
             return each if each.entry.state == State.UNDONE else None
     return None

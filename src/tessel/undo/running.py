@@ -28,7 +28,7 @@ from tessel.undo import (
 )
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.earlier import doubts
-from tessel.undo.jobs import LoggedRun, State, locked
+from tessel.undo.jobs import EXEMPT, LoggedRun, State, locked
 from tessel.undo.records import CHANGES, DESTRUCTIVE, IS_AHEAD, Head, Kind
 from tessel.undo.steps import Steps
 
@@ -96,7 +96,7 @@ class Run:
         with observer.paused():
             observer.exempt((path := path.rstrip("/")) + "/")
             if not self._is_over:
-                self._logged.note("exempt", path)
+                self._logged.note(EXEMPT, path)
 
     def litter(self, path: str) -> None:
         """Exempt a path of Tessel's own, and remove it when the run has ended."""
