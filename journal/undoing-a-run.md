@@ -89,7 +89,15 @@ anyway, and then needs its undo. So they go only if they take 1% of the disk, or
 
 ## Costs
 
-COSTS
+Seconds for a run that fails at its end, and for its resume, on an embedded cluster. Old and new ran in turn, on a machine
+with a load of 90 on 32 cores, so only large differences mean anything. The second row has two pairs, as time ran out.
+
+| Script | 0.3.2 | With the undo log |
+| --- | --- | --- |
+| One task, and no files | 1.64 + 1.71, 1.51 + 1.61, 1.33 + 1.56 | 2.06 + 2.16, 1.25 + 1.94, 1.94 + 2.23 |
+| It also appends to 500 old files, and renames each | 27.5 + 36.9, 29.7 + 42.0 | 7.3 + 9.3, 8.2 + 9.9 |
+
+Each run pays about 20 syncs, and a watcher process.
 
 ## Not tried
 

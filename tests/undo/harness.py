@@ -12,13 +12,14 @@ from tessel.undo import survivors
 
 DRIVER = str(Path(__file__).with_name("driver.py"))
 KILLED, REFUSED = -9, 3
+#: As if it had died with its machine, before its first beat.
+NO_WATCHER = "from tessel.undo import watcher; watcher.start = lambda run: None"
 
 
 class Project:
-    def __init__(self, top, **process_options):
+    def __init__(self, top):
         """The stores go into `top`, which is to be the highest private folder."""
         self.top, self.work, self.control = top, top / "work", top / "control"
-        self.process_options = process_options
         self.work.mkdir(parents=True)
         self.control.mkdir()
         self.flags = []
@@ -43,7 +44,6 @@ class Project:
             env=os.environ | variables,
             text=True,
             **dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE),
-            **self.process_options,
         )
 
     def attempt(self, *flags):

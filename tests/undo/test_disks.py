@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tessel.wire.removal import remove
-from tests.undo.harness import KILLED, Project
+from tests.undo.harness import KILLED, NO_WATCHER, Project
 from tests.undo.test_kills import CHANGES, SHOW, prepare
 
 MEGABYTE = 1 << 20
@@ -60,10 +60,6 @@ def disk(tmp_path):
 @pytest.fixture
 def project(disk):
     return Project(disk.top)
-
-
-#: The watcher dies with the machine, and has had no beat.
-NO_WATCHER = "from tessel.undo import watcher; watcher.start = lambda run: None"
 
 
 @pytest.mark.parametrize("flush", ["", "os.fsync(os.open('.', 0))", "os.fsync(os.open('rows', 0))"])

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from tests.undo.harness import KILLED, REFUSED, Project
+from tests.undo.harness import KILLED, NO_WATCHER, REFUSED, Project
 
 SHARES = 3  # Each test takes every third step.
 CHANGES = """
@@ -30,6 +30,7 @@ def prepare(project, changes=CHANGES):
 def stopped_project(top):
     top.parent.chmod(0o1777)
     prepare(project := Project(top))
+    project.flags = ["--setup", NO_WATCHER]  # That halves the cost.
     return project, project.stop().stdout
 
 

@@ -262,3 +262,21 @@ def test_an_untracked_path_stays_though_its_folder_is_new(project):
     )
     project.stop()
     assert project.run().stdout == "['out/cache', 'out/cache/download']\n"
+
+
+def test_a_file_added_while_the_job_runs_is_known_too(project):
+    project.write(CONVERT + PAUSE, tas="300")
+    stop_after(project, lambda: (project / "out/plot").write_text("mine"))
+    assert "out/plot" in project.refusal()
+
+
+def test_a_name_that_the_job_made_and_removed_is_free_for_others(project):
+    project.write(
+        """
+        print(os.path.exists("lock"), flush=True)
+        if not run.is_resumed: os.mkdir("lock"); os.rmdir("lock")
+        """
+    )
+    project.stop()
+    project.write(lock="mine")
+    assert project.run().stdout == "True\n"

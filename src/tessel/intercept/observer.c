@@ -253,11 +253,17 @@ bool tessel_log_look_on(const char *run) {
     return !open_logs(run, ONLOOKER);
 }
 
+/* Whether someone else has put this into a folder that the run made. */
+static bool is_added(const Site *site) {
+    return site->is_tracked && site->self.stx_mode && !find_inode(&site->self) && is_new(&site->folder, LOG);
+}
+
 bool tessel_log_has_changed(const char *path) {
     Site site;
     if (!take_log_lock())
         return false;
-    bool has_changed = !find_site(&site, AT_FDCWD, path, NO_FOLLOW) && (has_other_holder(&site) || has_other_content(&site));
+    bool has_changed = !find_site(&site, AT_FDCWD, path, NO_FOLLOW) &&
+                       (has_other_holder(&site) || has_other_content(&site) || is_added(&site));
     give_log_lock();
     return has_changed;
 }

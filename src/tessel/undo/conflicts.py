@@ -18,7 +18,9 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
     """Refuse if that would undo a stranger's change, unless the user has chosen to."""
     doubtful = [path for path in seal.doubtful if files.exists(path)]
     records = run.records() + seals.as_new(seal.unlogged + doubtful)
-    model = Rewound(records, [*choice.kept_paths, *_untracked(run, records)], is_copy=run.is_copy)
+    kept = [*choice.kept_paths, *_untracked(run, records), *_others_temporaries(run, records, seal)]
+    model = Rewound(records, kept, is_copy=run.is_copy)
+    model.leave(set(seal.vacant))
     set_aside = {run.relocate(item): run.relocate(path) for path, item in run.noted(asides.LIST)}
     for path, image in model.lost.items():
         if files.is_within(path := set_aside.get(path, path), choice.kept_paths):
@@ -53,6 +55,17 @@ def _untracked(run: LoggedRun, records: list[Record]) -> list[str]:
     new = {each.path for each in records if each.kind == Kind.NEW}
     exempt = filter(files.exists, map(run.relocate, run.noted(EXEMPT)))
     return [path for path in exempt if files.is_within(path, new)]
+
+
+def _others_temporaries(run: LoggedRun, records: list[Record], seal: Seal) -> list[str]:
+    """Return what others have since put in the run's temporary folders, as each `mpirun` does."""
+    new = (each.path for each in records if each.kind == Kind.NEW)
+    tops = (path for path in new if not files.is_within(path, {run.index.directory}))
+    shared = (
+        top for top in tops if files.is_folder(top) and stores.is_common(os.path.dirname(top))
+    )
+    paths = (f"{top}/{name}" for top in shared for name in files.names_in(top))
+    return [path for path in paths if path not in seal.paths and files.is_folder(path)]
 
 
 def _keep_new_modes(plan: Plan, model: Rewound, seal: Seal) -> None:

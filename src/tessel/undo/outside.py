@@ -2,7 +2,6 @@
 
 import os
 import stat
-import tempfile
 from bisect import bisect
 from collections.abc import Iterator, Sequence
 
@@ -81,7 +80,7 @@ def _unexplained(
     beside = {os.path.dirname(path) for path in used if not stores.is_inside(path)}
     beside = {each for each in beside if not files.is_within(each, {run.index.directory})}
     beside -= set(files.upwards(run.index.directory)) - set(map(os.path.dirname, changed))
-    beside = {each for each in beside if os.access(each, os.W_OK) and not _is_common(each)}
+    beside = {each for each in beside if os.access(each, os.W_OK) and not stores.is_common(each)}
     near = (f"{folder}/{name}" for folder in beside for name in files.names_in(folder))
     for path in *_under(run.index.directory, spared), *filter(files.is_file, near):
         status = files.status_of(path)
@@ -91,11 +90,6 @@ def _unexplained(
         changed_ns = status.st_mtime_ns if is_dated else status.st_ctime_ns
         if changed_ns > run.entry.began_ns and (is_open_ended or changed_ns <= seal.ended_ns):
             yield path
-
-
-def _is_common(folder: str) -> bool:
-    """Whether unrelated programs come and go there."""
-    return stores.is_shared(folder) or folder == os.path.realpath(tempfile.gettempdir())
 
 
 def _under(folder: str, spared: set[str]) -> Iterator[str]:

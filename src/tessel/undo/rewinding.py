@@ -7,7 +7,7 @@ folder must go, and which bytes and modes it must get. Nothing on disk is change
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from tessel.undo import files, stores
@@ -75,6 +75,11 @@ class Rewound:
     def coming(self) -> dict[str, Node]:
         """Return what the undo brings to each path."""
         return {node.then: node for node in self.nodes if node.then and node.must_move}
+
+    def leave(self, paths: Container[str]) -> None:
+        """Make no leftovers of what is at these paths, unless it is in the way."""
+        spared = {n for n in self.nodes if n.now in paths and not n.then and self.is_free(n.now)}
+        self.nodes = [node for node in self.nodes if node not in spared]
 
     def is_free(self, path: str) -> bool:
         """Whether nothing is at a path after the undo, and its folder is where it is now."""

@@ -58,6 +58,7 @@ class Seal:
     unlogged: list[str] = field(default_factory=list)  #: New names whose records were lost.
     doubtful: list[str] = field(default_factory=list)  #: These may be such, or a stranger's.
     removed: list[str] = field(default_factory=list)  #: By a stranger, while the run was alive.
+    vacant: list[str] = field(default_factory=list)  #: New names that it has removed again.
     is_late: bool = False
 
     def contents(self) -> dict[str, tuple[int, str]]:
@@ -75,7 +76,7 @@ def load(run: LoggedRun) -> Seal | None:
 
     seal.paths = {now(path): Sealed(*each) for path, each in seal.paths.items()}
     seal.own_rows = {now(p): [rows.Rows(*r) for r in each] for p, each in seal.own_rows.items()}
-    for paths in seal.unchanged, seal.unlogged, seal.doubtful, seal.removed:
+    for paths in seal.unchanged, seal.unlogged, seal.doubtful, seal.removed, seal.vacant:
         paths[:] = map(now, paths)
     return seal
 
@@ -107,6 +108,7 @@ def make(run: LoggedRun) -> Seal:
     is_known = not (has_lost_writes or run.is_copy)
     foreign = set(observer.changed_by_others(run.folder, paths - restored) if is_known else ())
     seal.removed = [path for path in foreign if not files.exists(path)]
+    seal.vacant = [e.path for e in records if e.kind == Kind.NEW and not files.exists(e.path)]
     for node, pairs in found.items():
         for path, status in pairs:
             if stat.S_ISDIR(status.st_mode) or not (path in foreign or is_strangers(path, status)):

@@ -7,6 +7,7 @@ accounts share, such as /tmp, is never passed, and is used only if there is no o
 import errno
 import os
 import stat
+import tempfile
 from collections.abc import Iterator
 from contextlib import suppress
 from os import lstat
@@ -83,6 +84,11 @@ def _can_hold_root(above: str, folder: str) -> bool:
 
 def is_shared(folder: str) -> bool:
     return bool(lstat(folder).st_mode & stat.S_ISVTX)
+
+
+def is_common(folder: str) -> bool:
+    """Whether unrelated programs come and go there."""
+    return is_shared(folder) or folder == os.path.realpath(tempfile.gettempdir())
 
 
 def _is_ours(root: str) -> bool:
