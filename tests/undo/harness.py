@@ -72,7 +72,10 @@ class Project:
 
     def await_watchers(self):
         for run in self.runs():
-            if not survivors.holders(str(run / "alive")):
+            alive = str(run / "alive")
+            if (run / "ended").exists() or not (
+                survivors.is_held(alive) and survivors.holders(alive)
+            ):
                 _wait_for_lock(run / "watch")
 
     def lose_seal(self):
