@@ -30,6 +30,7 @@ programs outlast an allocation would never end.
 
 - A look was noted under the path as spelled. A run script that links its forcing into place and reads the link then had no look at the
   target, and would have been replayed after an edit. Both paths are noted now.
+- A write that failed for want of its folder was no look, so the program was replayed though the user had since made that folder.
 - Local MPI was thought to need only its own connections exempted. Open MPI also tries every X display. A refused connection now counts for nothing.
 - Searching the files read for variables' names took 30 ms a program, since `/lib/.../libc.so.6` is not spelled as an installed path.
 
@@ -47,6 +48,5 @@ Milliseconds, three runs in turn on a very busy machine (load 45 on 32 cores).
 
 These run again, which is right and slow: a large output that is later changed in place, such as a growing history file; a reader of a
 task's output of over 256 MB; `Popen(stdin=PIPE)`. A replay does not repeat a signal that the program sent, or see what it read in `/proc`.
-A program that the script ends by `os.kill`, and that then exits with 0, is recorded like any other.
 
 **Tests.** `tests/resume/test_recorded_programs.py`.

@@ -215,7 +215,8 @@ def test_rows_of_a_database_that_another_job_uses_stay(study):
     (study.work / "../other.py").write_text(lines.format(7))
     other = 'subprocess.run([sys.executable, "-m", "tessel", "run", "../other.py"], check=True)'
     study.fail(lines.format(1) + f"import sys; {other}")
-    assert "something else has used" in study.run(lines.format(1)).stderr
+    assert "so has someone else" in study.run(lines.format(1), status=1).stderr
+    study.run(lines.format(1), "--keep", "base")
     with closing(sqlite3.connect(study.work / "base")) as base:
         assert (7,) in base.execute("select * from t").fetchall()
 

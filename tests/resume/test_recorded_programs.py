@@ -103,6 +103,7 @@ CHAIN = """
     run("lists", "ls folder > listed")
     run("misses", "test -e option && echo yes > chosen || echo no > chosen")
     run("links", "mkdir run; cd run; ln -s ../forcing .; ln -s ../folder f; cat forcing f/1 > out")
+    run("tries", "echo 1 > optional/out || true")
     run("updates", "tr 1 2 < state > new && mv new state")
     run("variable", "sh member.sh")
     with open("given") as given:
@@ -119,6 +120,7 @@ INPUTS["member.sh"] = "echo $SLURM_JOB_ID > id"
         ({"a": "1"}, []),
         ({"folder/2": ""}, ["lists"]),
         ({"option": ""}, ["misses"]),
+        ({"optional/other": ""}, ["tries"]),
         ({"forcing": "2"}, ["links"]),
         ({"folder/1": "2"}, ["links"]),
         ({"given": "2"}, ["stdin"]),
@@ -133,7 +135,7 @@ def test_only_what_found_an_edit_runs_again(edit, ran, study):
 def test_a_variable_counts_unless_it_is_an_allocations_that_nothing_names(study):
     study.stop(CHAIN, INPUTS, env={"SLURM_JOB_ID": "1"})
     assert study.stop_again(env={"SLURM_JOB_ID": "2"}) == ["variable"]
-    assert len(study.finish(env={"SLURM_JOB_ID": "2", "SCENARIO": "high"})) == 8
+    assert len(study.finish(env={"SLURM_JOB_ID": "2", "SCENARIO": "high"})) == 9
 
 
 def test_a_program_that_only_compared_times_sees_an_edit(study):
@@ -201,6 +203,11 @@ NOT_RECORDED = {
         line = "trap 'echo ended; exit 0' TERM; echo ready; while :; do :; done"
         with Popen(sh("it", line), stdout=PIPE) as program:
             print(program.stdout.readline(), program.terminate(), program.stdout.read())
+    """,
+    "is signalled by its number": """
+        line = "trap 'echo ended; exit 0' USR1; echo ready; while :; do :; done"
+        with Popen(sh("it", line), stdout=PIPE) as program:
+            print(program.stdout.readline(), os.kill(program.pid, 10), program.stdout.read())
     """,
     "is given its input later": """
         print(Popen(sh("it", "cat"), stdin=PIPE, stdout=PIPE).communicate(b"1"))

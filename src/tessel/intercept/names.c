@@ -29,6 +29,8 @@ static int enter(Call *call, Site *site, int at, const char *path, int following
         return fail(-error);
     if (error == -EOVERFLOW || error == -EIO || error == -ENOSYS || error == -EPERM)
         give_up(LOG, error, path ? path : "");
+    if (error == -ENOENT && own_call) /* With that folder, the change would have been made. */
+        note_miss(at, path);
     if (site->is_tracked && head->fenced)
         return fail(EROFS);
     call->is_tracked |= site->is_tracked;

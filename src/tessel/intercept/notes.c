@@ -170,8 +170,11 @@ void note_miss(int at, const char *path) {
         *slash = 0;
         error = find_site(&site, at, way, FOLLOW);
     }
-    if (!error && !site.self.stx_mode)
+    if (!error && !site.self.stx_mode) {
         note_found(&site, ASKS);
+        if (own_call)
+            note_sight(site.path, ASKS);
+    }
     give_log_lock();
 }
 

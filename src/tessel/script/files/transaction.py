@@ -19,7 +19,7 @@ import xxhash
 
 from tessel import undo
 from tessel.launch import embedded
-from tessel.script.files.hooks import unwatched
+from tessel.script.files.hooks import listen, unwatched
 from tessel.script.link import JobStopped, Link, print_notice
 from tessel.script.start.options import RunOptions
 from tessel.undo import programs
@@ -155,6 +155,7 @@ class Transaction:
         self._link = link
         link.when_ready(lambda ready: self.run.exempt(ready.spool))
         link.on_recorded = partial(self._keep_length, link)
+        listen(dict.fromkeys(("os.kill", "os.killpg"), lambda event: programs.saw_signal(*event)))
         if self.run.has_changes:
             self.before_change()
 

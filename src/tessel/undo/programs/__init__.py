@@ -14,6 +14,6 @@ outputs    keeping the files that it left, and putting them back
 recorder   deciding what is recorded and replayed
 """
 
-from tessel.undo.programs.hooks import install
+from tessel.undo.programs.hooks import install, saw_signal
 
-__all__ = ["install"]
+__all__ = ["install", "saw_signal"]

@@ -40,6 +40,13 @@ def install(run: Run) -> None:
         os.system = _System(os.system)
 
 
+def saw_signal(target: int, number: int) -> None:
+    """The script signals a process or a group. What that then does depends on the moment."""
+    for process, running in list(_calls.items()) if number else ():
+        if target <= 0 or target == process.pid:
+            running.call.may_be_recorded = False
+
+
 def _recorder_for(caller: FrameType | None) -> Recorder | None:
     module = caller.f_globals.get("__name__", "") if caller else ""
     is_users = not str(module).startswith("tessel.")
@@ -201,8 +208,7 @@ def _is_child(pid: int) -> bool:
 def _signalling(send: Callable[[Process, int], None]) -> Callable[[Process, int], None]:
     @functools.wraps(send)
     def signalling(process: Process, sig: int) -> None:
-        if running := _calls.get(process):
-            running.call.may_be_recorded = False
+        saw_signal(process.pid, sig)
         send(process, sig)
 
     return signalling
