@@ -14,7 +14,7 @@ programs outlast an allocation would never end.
 
 - **A replayed program is still a process**: a shell that prints the recorded text. So pipes, `wait`, `communicate` and timeouts need no
   imitation. A wrapper process around every program was rejected, since it changes the pid, signals and the error of a failed `exec`.
-- **Output passes through one relay process**, with a terminal for a terminal, so that it streams and is buffered as before. The
+- **Output to a file is read back from it. Other output passes through one relay process**, with a terminal for a terminal, so that it streams and is buffered as before. The
   prototype showed it only at the end. A thread would die with the script, and give its background programs SIGPIPE. A `tee` for each
   program cannot say when it has passed everything on. The script's own standard error is not relayed, as for tasks, unless it is the
   same pipe or file as its output: `less` reads its keys from that terminal.
@@ -31,6 +31,11 @@ programs outlast an allocation would never end.
 - A look was noted under the path as spelled. A run script that links its forcing into place and reads the link then had no look at the
   target, and would have been replayed after an edit. Both paths are noted now.
 - A write that failed for want of its folder was no look, so the program was replayed though the user had since made that folder.
+- Every program's output was relayed at first. After a wait that Tessel does not see, such as asyncio's, the script's next line then
+  overtook the program's last. Now only `run`, `call` and `os.system` are relayed to the script's own pipe or terminal. What a process
+  that they leave behind prints can still be overtaken there, by the relay's delay.
+- Threads' programs that added to one log got a row twice: one's copy of the log was taken just after another's row. A call now stays open
+  until its outputs are kept, and a replay only appends what it added.
 - Local MPI was thought to need only its own connections exempted. Open MPI also tries every X display. A refused connection now counts for nothing.
 - Searching the files read for variables' names took 30 ms a program, since `/lib/.../libc.so.6` is not spelled as an installed path.
 

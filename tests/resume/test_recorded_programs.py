@@ -84,7 +84,7 @@ def test_every_way_to_wait_for_a_program_is_replayed(study):
         run("quiet", "echo unseen; touch -d 2001-01-01 dated", stdout=DEVNULL)
         print(os.system(sh("system", "sed -i s/a/o/ in; echo edited")[2]))
         both = [Popen(sh("popen", f"echo {n} > part{n}")) for n in range(2)]
-        print([each.wait() for each in both])
+        print([each.wait() for each in both], Popen(sh("printer", "echo printed")).wait())
         with Popen(sh("lines", "seq 30000"), stdout=PIPE) as lines:
             print(sum(map(int, lines.stdout)))
         for _ in range(2):
@@ -199,6 +199,16 @@ NOT_RECORDED = {
             open(tessel.untracked("../go"), "w").close()
             program.wait()
     """,
+    "shares its output": """
+        program = Popen(sh("it", "until [ -e ../go ]; do :; done; rm ../go; echo 2"))
+        print(1)
+        open(tessel.untracked("../go"), "w").close()
+        program.wait()
+    """,
+    "is awaited unseen": """
+        pid = (program := Popen(sh("it", "echo 1"))).pid
+        print(os.waitpid(pid, 0)[1], program.wait())
+    """,
     "is told to end": """
         line = "trap 'echo ended; exit 0' TERM; echo ready; while :; do :; done"
         with Popen(sh("it", line), stdout=PIPE) as program:
@@ -228,6 +238,15 @@ def test_a_program_runs_again_if_it(case, study):
     assert study.finish() == ["it"]
 
 
+def test_programs_that_add_to_one_file_at_once_add_one_row_each(study):
+    study.stop("""
+        from concurrent.futures import ThreadPoolExecutor
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda n: run("it", "echo row >> table"), range(40)))
+    """)
+    study.finish()
+
+
 def test_a_program_that_connects_only_to_itself_is_replayed(study):
     code = f"{SERVE}; socket.create_connection(s.getsockname()); print(1)"
     study.stop(f"""run("it", sys.executable + ''' -c "{code}" ''')""")
@@ -241,7 +260,9 @@ def test_local_mpi_is_replayed(study):
     model = study.root / "model"
     subprocess.run(["mpicc", "-xc", "-", "-o", model], input=source.encode(), check=True)
     options = "--allow-run-as-root --oversubscribe -n 2"
-    study.stop(f'run("mpi", "mpirun {options} {model} && echo done > out")')
+    (study.root / "tmp").mkdir()  # Every `mpirun` of an account shares a folder there.
+    line = f"TMPDIR={study.root}/tmp mpirun {options} {model} && echo done > out"
+    study.stop(f'run("mpi", "{line}")')
     assert study.finish() == []
 
 
@@ -284,6 +305,16 @@ def test_a_program_follows_the_task_that_made_its_input(study):
 def test_nothing_is_replayed_under_keep(study):
     study.stop("run('it', 'echo 1')")
     assert study.stop_again(options=["--keep"]) == ["it"]
+
+
+def test_output_to_a_pipe_is_replayed_in_its_place(study):
+    body = "print(1); run('it', 'echo 2'); print(3); os.system(sh('system', 'echo 4')[2]); print(5)"
+    write_files(study.folder, {SCRIPT: START + body + END, "../stop": ""})
+    words = ["sh", "-c", '"$@" | cat', "sh", *study.runner.words, SCRIPT]
+    for _ in range(2):
+        with Command(words, folder=study.folder, env=study.runner.env) as running:
+            assert (running.wait(), running.stdout.split()) == (0, list("12345")), str(running)
+    assert study._ran() == ["it", "system"]
 
 
 def test_output_streams_to_a_terminal(study):

@@ -132,6 +132,8 @@ static Inode *enter(int file, int *flags) {
     Inode *inode = find_inode(&status);
     if (status.stx_nlink && (!inode || inode->rules != shared->rules))
         inode = adopt(file, &status);
+    if (inode && inode->is_output && file != STDERR_FILENO)
+        note_write(file);
     if (inode && (inode->is_tracked || inode->item[LOG]) && !inode->is_output) {
         *flags = subject ? *flags : RAW(fcntl, file, F_GETFL);
         if (*flags & O_ACCMODE)

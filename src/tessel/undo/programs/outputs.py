@@ -32,6 +32,13 @@ class Output(NamedTuple):
     sight: int = 0  #: Only a large file has one.
 
 
+class Source(NamedTuple):
+    """Where a file's content is."""
+
+    path: str
+    start: int | None = None  #: How much of it the file has already, if it only has to grow.
+
+
 class Shelf:
     def __init__(self, folder: str, sights: Sights, leftovers: Callable[[], list[str]]) -> None:
         """`leftovers` gives the tops of all that undone runs had left."""
@@ -78,7 +85,7 @@ class Shelf:
         path = f"{self._folder}/{name}"
         return path if files.exists(path) and _digest(path) == name else None
 
-    def sources(self, outputs: list[Output]) -> dict[str, str] | None:
+    def sources(self, outputs: list[Output]) -> dict[str, Source] | None:
         """Return where each file's content is, or None if they cannot all be put back."""
         sources = {}
         for output in outputs:
@@ -89,10 +96,15 @@ class Shelf:
                 source = self._find_large(output) if output.sight else self.find(output.content)
                 if source is None:
                     return None
-                sources[output.path] = source
+                if status is None:
+                    sources[output.path] = Source(source, 0)
+                elif _may_stay(status, output) and files.starts_with(source, output.path):
+                    sources[output.path] = Source(source, status.st_size)
+                else:
+                    sources[output.path] = Source(source)
         return sources
 
-    def put_back(self, outputs: list[Output], sources: dict[str, str]) -> list[Output]:
+    def put_back(self, outputs: list[Output], sources: dict[str, Source]) -> list[Output]:
         """Make observed changes. Return the outputs as the next run is to look for them."""
         by_path = sorted(outputs)
         for output in reversed(by_path):
@@ -101,16 +113,16 @@ class Shelf:
         for output in by_path:
             if stat.S_ISDIR(output.mode) and not files.exists(output.path):
                 os.mkdir(output.path)
-        placed = [self._place(output, sources.get(output.path, "")) for output in outputs]
+        placed = [self._place(output, sources.get(output.path, Source(""))) for output in outputs]
         for output in reversed(by_path):
             if stat.S_ISDIR(output.mode):
                 _describe(output)
         return placed
 
-    def _place(self, output: Output, source: str) -> Output:
+    def _place(self, output: Output, source: Source) -> Output:
         path = output.path
         if output.sight:
-            files.move(source, path)
+            files.move(source.path, path)
             os.utime(path)
         elif stat.S_ISREG(output.mode):
             _fill(path, source)
@@ -173,11 +185,10 @@ def _may_stay(status: stat_result, output: Output) -> bool:
     return stat.S_ISDIR(output.mode) or (not output.sight and os.access(output.path, os.W_OK))
 
 
-def _fill(path: str, source: str) -> None:
+def _fill(path: str, source: Source) -> None:
     """Add to a file if that is enough, as to a table that others may add to as well."""
-    is_begun = files.exists(path) and files.starts_with(source, path)
-    with open(path, "ab" if is_begun else "wb") as file:
-        file.writelines(files.read(source, file.tell(), lstat(source).st_size))
+    with open(path, "wb" if source.start is None else "ab") as file:
+        file.writelines(files.read(source.path, source.start or 0, lstat(source.path).st_size))
     with suppress(PermissionError):
         os.utime(path)
 

@@ -6,7 +6,7 @@ import pickle
 import shlex
 import stat
 import threading
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -18,7 +18,7 @@ from tessel.undo import files, machines
 from tessel.undo.programs import uses
 from tessel.undo.programs.commands import INHERITED, Command, Names, Sink, digest_of
 from tessel.undo.programs.inputs import Input, Reads, Taken
-from tessel.undo.programs.outputs import Output, Shelf
+from tessel.undo.programs.outputs import Output, Shelf, Source
 from tessel.undo.programs.streams import Ranged, Relay, Relayed, Stream, is_null
 from tessel.undo.records import FAILED, Log
 from tessel.undo.running import Run
@@ -51,6 +51,8 @@ class Call:
     streams: dict[int, Stream] = field(default_factory=dict)  #: By the program's descriptor.
     is_merged: bool = False  #: Its errors go where its output does.
     may_be_recorded: bool = True
+    shares_sink: bool = False  #: With another program. Their lines cannot be told apart.
+    peers: dict[int, int] = field(default_factory=dict)  #: The starts of calls that it joined.
 
     def stream_for(self, descriptor: int) -> Stream | None:
         return self.streams.get(1 if self.is_merged else descriptor)
@@ -102,8 +104,8 @@ class Recorder:
                     are_whole.append(stream.finish())
                 except OSError:
                     are_whole.append(False)
-            with self._lock, suppress(OSError):  # As with a full disk. It then runs again.
-                self.abandon(call)
+            with self._lock, suppress(OSError), ExitStack() as stack:  # As with a full disk.
+                stack.callback(self.abandon, call)  # Others' changes are noted until it is kept.
                 taken = call.input.finish() if call.input else Taken("")
                 is_over = not uses.has_left_processes(self._run.log_folder, call.number)
                 if has_succeeded and call.may_be_recorded and all(are_whole) and is_over and taken:
@@ -133,7 +135,8 @@ class Recorder:
             del sinks[2]
         sinks = {own: sink for own, sink in sinks.items() if not is_null(statuses[own])}
         for own, sink in sinks.items():
-            is_shared = _inode(statuses[own]) == self._output
+            # A relay's output comes first only if the script's wait is seen, and asyncio's is not.
+            is_shared = _inode(statuses[own]) == self._output and command.is_awaited
             if not (sink.is_scripts or is_shared or stat.S_ISREG(statuses[own].st_mode)):
                 return None
         return (
@@ -150,27 +153,23 @@ class Recorder:
         for own, (descriptor, is_scripts) in sinks.items():
             copy = self._draft(call, own)
             try:
-                status = os.fstat(descriptor)
                 call.streams[own] = (
                     Ranged(descriptor, copy)
-                    if stat.S_ISREG(status.st_mode) and _inode(status) != self._output
+                    if stat.S_ISREG(os.fstat(descriptor).st_mode)
                     else Relayed(self._relay, descriptor, copy, is_scripts=is_scripts)
                 )
             except OSError:
                 call.may_be_recorded = False
         for other in list(self._calls):
-            if other.sinks & call.sinks:  # Their lines cannot be told apart.
-                other.may_be_recorded = call.may_be_recorded = False
+            call.peers[other.number] = other.start
+            if other.sinks & call.sinks:
+                other.shares_sink = call.shares_sink = True
         self._calls.add(call)
         self._run.note_call(call.number)
         return call
 
     def _record(self, call: Call, taken: Taken) -> None:
-        records = (record for record, _ in self._log.scan(call.start) if record.state != FAILED)
-        if not (used := uses.gather(records, call.number, is_awaited=call.command.is_awaited)):
-            return
-        left = {_inode(status) for status in map(files.status_of, used.written) if status}
-        if left & call.sinks or used.others_inodes & {inode for _, inode in left | call.sinks}:
+        if not (used := self._own_uses(call)):
             return
         # Each allocation has its own TMPDIR. Programs ask whether it is there, and do no more.
         way = set(
@@ -179,8 +178,12 @@ class Recorder:
         used.looks = [look for look in used.looks if look.how in "rl" or look.path not in way]
         if (looks := self._sights.settle(used.looks, used.written)) is None:
             return
-        changed = used.written - self._only_opened(call, looks, used.written)
+        absent = {look.path for look in looks if not look.sight} & used.written
+        passing = {p for p in used.written if files.is_within(p, absent) and not files.exists(p)}
+        changed = used.written - passing - self._only_opened(call, looks, used.written)
         if (outputs := self._shelf.keep(changed, call.began_ns, self._now())) is None:
+            return
+        if not self._own_uses(call):  # What was kept may have another's change in it.
             return
         printed = {own: self._shelf.keep_text(self._draft(call, own)) for own in call.streams}
         untracked = list(filter(files.exists, used.untracked))
@@ -189,6 +192,21 @@ class Recorder:
         values = digest_of(variables, call.command)
         recording = Recording(looks, taken, outputs, printed, untracked, host, variables, values)
         self._store(call.name, recording)
+
+    def _own_uses(self, call: Call) -> uses.Uses | None:
+        """Return None unless they are all known, and nothing else has had a part in them."""
+        records = (
+            record
+            for record, end in self._log.scan(min([call.start, *call.peers.values()]))
+            if record.state != FAILED and (end > call.start or record.mark in call.peers)
+        )
+        if not (used := uses.gather(records, call.number, is_awaited=call.command.is_awaited)):
+            return None
+        left = {_inode(status) for status in map(files.status_of, used.written) if status}
+        has_printed = any(os.lstat(self._draft(call, own)).st_size for own in call.streams)
+        own = {inode for _, inode in left | (call.sinks if has_printed else set())}
+        is_mixed = left & call.sinks or own & used.others_inodes
+        return None if is_mixed or (has_printed and call.shares_sink) else used
 
     def _only_opened(self, call: Call, looks: list[uses.Look], written: set[str]) -> set[str]:
         return {
@@ -201,7 +219,7 @@ class Recorder:
 
     def _find(
         self, name: str, command: Command
-    ) -> tuple[Recording, dict[str, str], dict[int, str]] | None:
+    ) -> tuple[Recording, dict[str, Source], dict[int, str]] | None:
         """Return a recording that holds, and where its files and printed texts are."""
         if self._run.keeps or (recording := self._load(name)) is None:
             return None
@@ -215,6 +233,8 @@ class Recorder:
             return None
         texts = {own: self._shelf.find(copy) or "" for own, copy in recording.printed.items()}
         sources = self._shelf.sources(recording.outputs)
+        if self._calls and not self._sights.hold(recording.looks):  # Other programs are at work.
+            return None
         return (recording, sources, texts) if sources is not None and all(texts.values()) else None
 
     def _replay(
@@ -222,7 +242,7 @@ class Recorder:
         name: str,
         command: Command,
         recording: Recording,
-        sources: dict[str, str],
+        sources: dict[str, Source],
         texts: dict[int, str],
     ) -> str:
         for look in recording.looks:  # So the log has them, as if the program had run.

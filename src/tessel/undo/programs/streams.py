@@ -62,7 +62,7 @@ def _start_relay(line: socket.socket) -> None:
 
 
 class Relayed:
-    """The script's own output, or a pipe. The program gets another pipe, or terminal."""
+    """A pipe or a terminal. The program gets another of the same kind."""
 
     def __init__(self, relay: Relay, sink: int, copy: str, *, is_scripts: bool) -> None:
         """If the script itself reads the sink, the program finds its pipe under that number."""
@@ -103,7 +103,7 @@ def _terminal_like(sink: int) -> tuple[int, int]:
 
 
 class Ranged:
-    """A file that the script has opened. The program adds to it, and that is read back."""
+    """A regular file. The program adds to it, and that is read back."""
 
     def __init__(self, sink: int, copy: str) -> None:
         self.descriptor, self._copy = sink, copy
