@@ -239,7 +239,7 @@ def _exempt(options: RunOptions, directory: str) -> list[str]:
     """Return the paths whose changes no resume undoes. The job's own folder is never one."""
     own = "/dev/stdin", options.cluster, options.report, options.trace, options.graph
     paths = [*installed_folders(), *cache_folders(), *(str(path) for path in own if path)]
-    real = {os.path.realpath(path) for path in paths}
+    real = {os.path.realpath(path) for path in paths} - {"/dev"}  # The observer tracks /dev/shm.
     return [*untracked.paths, *(p for p in real if not f"{directory}/".startswith(p + "/"))]
 
 
