@@ -132,8 +132,6 @@ static Inode *enter(int file, int *flags) {
     Inode *inode = find_inode(&status);
     if (status.stx_nlink && (!inode || inode->rules != shared->rules))
         inode = adopt(file, &status);
-    if (inode && inode->is_output && file != STDERR_FILENO)
-        note_write(file);
     if (inode && (inode->is_tracked || inode->item[LOG]) && !inode->is_output) {
         *flags = subject ? *flags : RAW(fcntl, file, F_GETFL);
         if (*flags & O_ACCMODE)
@@ -300,13 +298,13 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
     int flags = O_RDWR;
     if (kind->action == MAPS && !(with[2] & PROT_WRITE && with[3] & MAP_SHARED && !(with[3] & MAP_ANONYMOUS)))
         return 0;
+    note_write(with[kind->file]);
     Inode *inode = enter(call->at = with[kind->file], &flags);
     if (!inode)
         return 0;
     call->holds_lock = call->is_tracked = true;
     if (head->fenced)
         return fail(EROFS);
-    note_write(call->at);
     call->inode = inode;
     long start = offset_of_call(kind, with), size = size_of_call(kind, with);
     if (kind->action == MAPS)

@@ -106,12 +106,15 @@ void note_use(const Site *site, How how, bool only_appends) {
         add_record(CALLS, WROTE, site->path, (Facts){.a = only_appends, .c = !site->is_tracked});
 }
 
-/* A write through a descriptor may be to a file that another call is using. */
+/* A write through a descriptor may be to a file that a call is using. Errors are not replayed. */
 void note_write(int file) {
     struct statx status;
-    if (head->open_calls && !describe(file, "", AT_STATX_DONT_SYNC, &status) &&
-        is_first(WROTE, "", mix(mix(status.stx_ino, own_call), head->open_calls)))
+    if (!head || !head->open_calls || (is_script && file == STDERR_FILENO) ||
+        describe(file, "", AT_STATX_DONT_SYNC, &status) || !S_ISREG(status.stx_mode) || !take_log_lock())
+        return;
+    if (is_first(WROTE, "", mix(mix(status.stx_ino, own_call), head->open_calls)))
         add_record(CALLS, WROTE, "", (Facts){status.stx_ino});
+    give_log_lock();
 }
 
 /* For LOG. */
