@@ -45,17 +45,15 @@ class _Habits(NamedTuple):
     """What a function's code may do that the view cannot tell from something harmless."""
 
     asks_size: bool  #: Of a file that it appends to.
-    starts_programs: bool  #: Which may ask for anything.
-    runs_mkdir: bool  #: And may rely on its failing.
+    starts_programs: bool  #: Which may ask for anything, and rely on `mkdir` failing.
     asks_mode: bool  #: Of a file that it looks at.
 
     @classmethod
     def of(cls, code: bytes) -> "_Habits":
         starts_programs = bool(_STARTS_PROGRAMS.search(code))
-        runs_mkdir = starts_programs and b"mkdir" in code
         # The code comes with its files' text. A resume does not undo a `chmod` in there.
         asks_mode = bool(_ASKS_MODE.search(code)) and b"chmod" not in code
-        return cls(bool(_ASKS_SIZE.search(code)), starts_programs, runs_mkdir, asks_mode)
+        return cls(bool(_ASKS_SIZE.search(code)), starts_programs, asks_mode)
 
 
 class Undeclared:
@@ -76,7 +74,7 @@ class Undeclared:
         self._habits[number] = _Habits.of(kind.code)
         if _GLOBS.search(kind.code):
             self._listings.watch()
-        if _MAKES_FOLDERS.search(kind.code):
+        if _MAKES_FOLDERS.search(kind.code) or self._habits[number].starts_programs:
             self._claims.watch()
 
     def begin(self, body: work.Body, inputs: Inputs) -> None:
@@ -146,7 +144,7 @@ class Undeclared:
             if path in made and path in seen and read.found is None:
                 is_parent = any(os.path.dirname(each) == path for each in made)
                 is_tested = read.how & How.LOOKED and not is_parent
-                if claimed.get(path, habits.runs_mkdir) or is_tested:
+                if claimed.get(path, habits.starts_programs) or is_tested:
                     seen[path] = Read(name_of(path), MISSING, self.given.at(path) is not None)
                 else:
                     seen[path].or_folder = True

@@ -18,7 +18,6 @@ from types import CodeType, FrameType
 from typing import Any
 from weakref import WeakKeyDictionary
 
-from tessel.ambient import variables
 from tessel.script.files.disk import Disk
 from tessel.script.files.hooks import Handler, is_serving_libraries
 from tessel.script.files.merge import is_folder
@@ -112,8 +111,11 @@ class Looks:
 
     def before(self, how: How, path: str, *, may_wait: bool = True) -> bool:
         """The script is about to use a path on disk. Return whether the line will wait again."""
+        is_unkept = False  # Earlier tasks could not be given the old permissions or time.
         if how in (How.CHMOD, How.UTIME):
-            how = How.WRITE if _is_worth_keeping(how, path) else How.READ
+            is_file = (status := sights.status_of(path)) is not None and S_ISREG(status.st_mode)
+            how = How.WRITE if status and _is_small_file(status) else How.READ
+            is_unkept = is_file and how is How.READ
         if (caller := _find_caller(how)) is None or is_untracked(path):
             return False
         how, look = caller
@@ -134,7 +136,7 @@ class Looks:
         is_first = line not in self._lines
         is_wise = may_wait and self._should_wait(how, path, self._lines.get(line), is_repeated)
         is_wise |= may_wait and look.is_relayed and is_first and self._hints.has_writers
-        is_at_stake = self._is_unfilled(how, path)
+        is_at_stake = self._is_unfilled(how, path) or (is_unkept and self._may_be_read(path))
         if may_wait and self._is_handed_to_tasks(how, path):
             is_wise |= self._lines.get(line) is not _Line.GOES_ON
             is_at_stake |= self._hints.has_writers or how in (How.WRITE, How.REMOVE)
@@ -261,13 +263,14 @@ class Looks:
         """Whether a path is temporary or a cache. Tasks use those with no word in their code."""
         if not (self._temporaries.may_be_in_use(path) or "/.cache/" in path):
             return False
-        if not self._snapshots.known.keys().isdisjoint((path, *parents(path))):
-            return False
-        written = self._looks[How.WRITE].get(path)
-        if written and written.ticket == self._link.next_ticket:
-            return False
         is_new = how in (How.WRITE, How.REMOVE, How.AWAIT) and sights.status_of(path) is None
-        return not is_new
+        return not is_new and self._may_be_read(path)
+
+    def _may_be_read(self, path: str) -> bool:
+        """Whether a path is undeclared, and the script has not written it since the last call."""
+        written = self._looks[How.WRITE].get(path)
+        is_fresh = written and written.ticket == self._link.next_ticket
+        return not is_fresh and self._snapshots.known.keys().isdisjoint((path, *parents(path)))
 
     def _is_unfilled(self, how: How, path: str) -> bool:
         """Whether the script takes away an empty folder, which it may have made for a task."""
@@ -331,12 +334,6 @@ class Looks:
         for path in [path for path, look in looks.copy().items() if look.ticket <= settled]:
             looks.pop(path, None)
         self._sweep_at = _FIRST_SWEEP + 3 * max(map(len, self._looks.values())) // 2
-
-
-def _is_worth_keeping(how: How, path: str) -> bool:
-    """Whether to keep a file's old permissions and time, for tasks that have yet to look."""
-    is_small = (status := sights.status_of(path)) is not None and _is_small_file(status)
-    return is_small and (how is How.CHMOD or variables.is_watched(variables.TIMES))
 
 
 def _is_small_file(status: os.stat_result) -> bool:
