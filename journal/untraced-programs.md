@@ -21,5 +21,6 @@ name still finds the disk's. Each path that a call only reads takes one more mar
 **Found on the way.** Inside a declared folder, every argument and variable was taken for a new file and rewritten, `exec` included. So the
 one way that the manual called right did not work for a program with arguments.
 
-Runtimes that do load the library are checked when they call `mount` or `chroot`, and `srun` and `sbatch` as they start. `ssh` is not,
+**A wrong guess** was that hooks on `mount` and `chroot` cover runtimes that do load the library. Under `unshare -r`, children
+cannot open the worker's table, and silently had no view: `2, 2, 2`. So a process now checks at each `exec` that its child can join. `srun` and `sbatch` are checked as they start. `ssh` is not,
 since tasks use it for much else. No real container runtime was tried.

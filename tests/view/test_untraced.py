@@ -99,6 +99,31 @@ def test_input_that_is_handed_over_is_found(command, cluster, programs, tmp_path
     assert run(cluster, programs, tmp_path, "ReadFile", command).stdout == "0 1 2\n"
 
 
+@pytest.mark.parametrize(
+    ("mode", "command", "printed"),
+    [
+        ("ReadFile", "unshare -U cat namelist", ""),
+        ("ReadFile", "unshare -rmpf --mount-proc cat namelist", ""),
+        ("ReadFile", "unshare -m sh -c 'mount --bind . /mnt && cat /mnt/namelist'", ""),
+        (
+            "ReadFile",
+            "unshare -m sh -c 'mount --bind namelist /etc/hosts; cat /etc/hosts'",
+            "0 1 2",
+        ),
+        (
+            "ReadWriteDir",
+            "cd run; printf + >> namelist; unshare -U cat namelist",
+            "old+ old++ old+++",
+        ),
+    ],
+)
+def test_namespaces(mode, command, printed, cluster, programs, tmp_path):
+    if os.getuid() or subprocess.call(["unshare", "-rmpf", "--mount-proc", "true"]):
+        pytest.skip("this needs root, and user namespaces")
+    before = "" if "Dir" in mode else 'Path("namelist").write_text(str(m))'
+    assert run(cluster, programs, tmp_path, mode, command, before).stdout.strip() == printed
+
+
 def test_input_that_the_disk_holds_too_is_found(cluster, programs, tmp_path):
     outcome = run(cluster, programs, tmp_path, "ReadFile", "@apptainer r", before="")
     assert outcome.stdout == "old old old\n"

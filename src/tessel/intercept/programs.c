@@ -181,6 +181,8 @@ static int launch(const char *path, char *const *arguments, Launch how) {
     if (look(&place, AT_FDCWD, path, FOLLOW, EXECUTED) < 0 ||
         KERNEL(faccessat, AT_FDCWD, place.path, X_OK) < 0)
         return errno;
+    if (is_viewing() && is_view_out_of_reach() && !may_leave_view(place.path))
+        return EPERM;
     inspect(place.path, &program);
     if (program.kind != SCRIPT)
         return is_viewing() ? execute_in_view(&place, &program, arguments, &how)

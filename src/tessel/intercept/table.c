@@ -241,6 +241,15 @@ static uint32_t home(void) {
     return hash_of(text) | 1;
 }
 
+/* Whether a new program could not join the view, though its worker may be alive: this process has
+ * become another user, or has entered a container's namespaces. */
+bool is_view_out_of_reach(void) {
+    char target, *path = strndupa(view_address, strcspn(view_address, " "));
+    if (KERNEL(readlinkat, AT_FDCWD, path, &target, 1) > 0)
+        return false;
+    return errno != ENOENT || home() != table->home;
+}
+
 unsigned busy_home(void) { return table->is_busy ? table->home : 0; }
 
 /* A program outside the worker's process group can outlive an attempt that was killed. With no view

@@ -25,6 +25,8 @@ typedef struct {
     unsigned flags;
 } Folder;
 
+static Sight mounted; /* It has the private paths that this process has bound somewhere. */
+
 static bool is_within(const char *name, const char *folder) {
     size_t length = strcmp(folder, "/") ? strlen(folder) : 0;
     return !strncmp(name, folder, length) && (!name[length] || name[length] == '/');
@@ -145,6 +147,15 @@ static bool may_go_on(Sight *sight) {
     return !sight->is_refused;
 }
 
+static bool may_start(Sight *sight, const char *program) {
+    Place place;
+    hand(sight, without_root(strdupa(program)));
+    if (find_private(&place, "."))
+        hand_descriptor(sight, AT_FDCWD);
+    each_entry("/proc/self/fd", hand_if_inherited, sight);
+    return may_go_on(sight);
+}
+
 /* Where tracing is denied, Python runs `ldconfig` to find libraries. It has no use for our files. */
 bool prepare_untraced(const char *program, char **arguments) {
     Sight sight = {basename(program), "/"};
@@ -156,11 +167,14 @@ bool prepare_untraced(const char *program, char **arguments) {
         *each = with_private_path(&sight, *each);
     if (!is_viewing() || is_traced() || !strncmp(sight.program, "ldconfig", 8))
         return true;
-    hand(&sight, without_root(strdupa(program)));
-    if (sight.is_in_private_folder)
-        hand_descriptor(&sight, AT_FDCWD);
-    each_entry("/proc/self/fd", hand_if_inherited, &sight);
-    return may_go_on(&sight);
+    return may_start(&sight, program);
+}
+
+bool may_leave_view(const char *program) {
+    Sight sight = {program_invocation_short_name, "/"};
+    for (size_t at = 0; at < mounted.count; at++)
+        hand(&sight, mounted.handed[at]);
+    return may_start(&sight, program);
 }
 
 __attribute__((constructor)) static void check_submitter(void) {
@@ -178,8 +192,11 @@ __attribute__((constructor)) static void check_submitter(void) {
 static int show(Place *place, const char *path) {
     if (resolve(place, AT_FDCWD, path, FOLLOW) < 0)
         return -1;
-    if (place->side == PRIVATE)
-        return copy_up(place, 0), 0;
+    if (place->side == PRIVATE) {
+        copy_up(place, 0);
+        hand(&mounted, place->name);
+        return 0;
+    }
     Sight sight = {program_invocation_short_name, place->name};
     return !place->name || may_go_on(&sight) ? 0 : fail(EPERM);
 }

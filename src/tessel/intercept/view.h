@@ -173,6 +173,7 @@ char **find_variable(char *const *environment, const char *name);
 /* table.c */
 extern char view_address[]; /* The value of VIEW_VARIABLE that leads a child to this view. */
 void attach(const char *address);
+bool is_view_out_of_reach(void);
 unsigned busy_home(void);
 void end_if_abandoned(const char *address, unsigned its_home);
 void count_open(void);
@@ -252,6 +253,7 @@ bool is_traced(void);
 void run_foreign(const char *path, char **arguments);
 
 /* untraced.c */
+bool may_leave_view(const char *program);
 bool prepare_untraced(const char *program, char **arguments); /* Returns whether it may start. */
 
 /* tracer.c */
