@@ -81,3 +81,21 @@ sys.stdout.flush()
     )
     first = project.stop().stdout
     assert project.run().stdout == first
+
+
+def test_calls_that_cannot_fail_any_more_take_no_room(project):
+    project.write(
+        """
+        for mark in range(1, 2001):
+            run.mark(mark)
+            Path("parameters").write_text(str(mark))
+            run.release(mark - 3)
+        print(len(os.listdir(run.log_folder + "/items")))
+        print(os.stat(run.log_folder + "/steps").st_blocks * 512)
+        print(os.stat(run.log_folder + "/steps").st_size)
+        run.undo_to(1998)
+        """
+    )
+    images, used, size = map(int, project.run().stdout.split())
+    assert images <= 4 and used < size / 2
+    assert project.read("parameters") == "1997"

@@ -18,7 +18,7 @@ from tessel.undo.choices import Notify, named
 from tessel.undo.jobs import Index, LoggedRun, State
 from tessel.undo.metadata import open_up
 from tessel.undo.plans import Plan, Rewrite
-from tessel.undo.records import DESTRUCTIVE, Kind, changed_paths
+from tessel.undo.records import DESTRUCTIVE, Head, Kind, changed_paths
 from tessel.undo.saving import Saver
 
 _DRAFT = re.compile(r"\.tessel-[0-9a-f]{16}.*")  # Of a task's output, on its way to its path.
@@ -115,6 +115,7 @@ class _Settling:
         self._new = {each.path for each in records if each.kind == Kind.NEW}
         self._left = {path for path, _ in looks.left_files(plan)}
         self._restored = {move.then for move in plan.moves if move.then}
+        self._has_whole_logs = not any(run.log[Head.GAVE_UP] for run in later)
         self._newcomers: dict[str, dict[int, list[str]]] = {}
 
     def settle(self) -> None:
@@ -170,7 +171,8 @@ class _Settling:
     def _is_unused_original(self, path: str) -> bool:
         """Whether the undo put this file back, and no later run had anything to do with it."""
         is_used = path in self._read or path in self._returned or files.is_within(path, self._new)
-        return path in self._restored and not is_used and not files.is_folder(path)
+        is_known = self._has_whole_logs and path in self._restored
+        return is_known and not is_used and not files.is_folder(path)
 
     def _is_temporary(self, path: str) -> bool:
         tops = {os.path.realpath(tempfile.gettempdir()), "/dev/shm"}

@@ -4,6 +4,7 @@ A log is a head of 64-bit numbers, which all processes of a run share, and then 
 its size at both ends, so one that a loss of power tore is known, and ends the log.
 """
 
+import mmap
 import os
 import struct
 from collections.abc import Iterable, Iterator
@@ -109,6 +110,16 @@ class Log:
         self._write(HEAD_BYTES + start, data)
         self[Head.LENGTH] = start + len(data)
         self.sync()
+
+    def drop(self, end: int) -> None:
+        """Free the room of the records before `end`, where the file system can."""
+        start = max(HEAD_BYTES, mmap.PAGESIZE)
+        with (
+            suppress(OSError),
+            open(self.file, "r+b") as file,
+            mmap.mmap(file.fileno(), HEAD_BYTES + end) as pages,
+        ):
+            pages.madvise(mmap.MADV_REMOVE, start, len(pages) // start * start - start)
 
     def create(self) -> None:
         with open(self.file, "xb") as file:

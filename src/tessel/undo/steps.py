@@ -17,6 +17,8 @@ from tessel.undo.records import FAILED, Head, Kind, Log, changed_paths
 from tessel.undo.rewinding import Rewound
 from tessel.undo.saving import Saver
 
+_DROPPED_BYTES = 1 << 18  # Of records, at a time.
+
 
 class Steps:
     def __init__(self, run: LoggedRun, notify: Notify) -> None:
@@ -28,12 +30,15 @@ class Steps:
 
     def release(self, mark: int) -> None:
         """Free the before-images that only marks before this one need."""
+        before = self._released
         for record, end in self._log.scan(self._released):
             if record.mark >= mark:
-                return
+                break
             if record.kind in (Kind.OLD, Kind.SIZE, Kind.BLOCK):
                 Path(record.other).unlink(missing_ok=True)
             self._released = end
+        if self._released // _DROPPED_BYTES > before // _DROPPED_BYTES:
+            self._log.drop(self._released)
 
     def undo(self, mark: int, until: int | None, spare: Collection[str]) -> None:
         found = self._log.scan(self._released)
