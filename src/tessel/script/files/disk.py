@@ -35,6 +35,7 @@ from tessel.undo import PLACEHOLDER, is_placeholder
 from tessel.values import tree
 
 _ASK_SECONDS = 1.0  # How old the heads' word may be, when the script changes a file by itself.
+_SMALL_BYTES = 64 * 1024
 
 
 def _now() -> float:
@@ -71,7 +72,7 @@ class Disk:
         self._filled: set[int] = set()  # Hashes of the folders for which that time has passed.
         self._making = threading.Lock()
         self.first_unsafe = 1  #: The first call whose failure could still end the run.
-        self._asked_at = _now()
+        self._asked_at, self._began_ns = _now(), time.time_ns()
         self._draft = f".tessel-{os.urandom(8).hex()}.new"
 
     def before_change(self) -> None:
@@ -293,7 +294,10 @@ class Disk:
         if exists(staged):
             os.rename(staged, path)
         del self._aside[path]
-        os.unlink(old)
+        # An old file is a before-image where it lies, and removing it would cost three syncs. But
+        # a full disk takes back only the room of removed ones, so a large one goes.
+        if (status := lstat(old)).st_size > _SMALL_BYTES or status.st_mtime_ns >= self._began_ns:
+            os.unlink(old)
 
     def make_folders(self, folder: str) -> None:
         """Create the folders that a task made for its output."""
