@@ -36,11 +36,8 @@ def run(runner, work, home, kill_at="", options=()):
 def test_after_a_kill_at_the_end(moment, attributes, cluster, work):
     write_files(work, {SCRIPT: SOURCE if attributes else NO_ATTRIBUTES + SOURCE})
     assert run(cluster.runner, work, "one", moment)[1] == "0++"
-    if moment == "after":  # The heads have finished the job, but it has not committed its files.
-        assert run(cluster.runner, work, "two") == (0, "0++", False)
-    else:
-        for _ in range(2):
-            assert run(cluster.runner, work, "two") == (1, "0++", True)
+    for _ in range(2):
+        assert run(cluster.runner, work, "two") == (1, "0++", True)
     assert run(cluster.runner, work, "two", options=["--fresh"]) == (0, "0++++", False)
     assert run(cluster.runner, work, "three") == (0, "0++++++", False)
     assert not os.listxattr(work)
@@ -63,13 +60,14 @@ def test_an_embedded_job_is_not_repeated_elsewhere(cluster, work):
 
 
 @pytest.mark.parametrize("who", ["user", "script"])
-def test_a_file_that_is_made_anew_may_be_updated(who, cluster, work):
+def test_a_file_that_is_made_anew_may_be_updated_when_fresh(who, cluster, work):
     if who == "script":
         write_files(work, {SCRIPT: 'open("balance", "w").write("0")\n' + SOURCE})
     run(cluster.runner, work, "one", "after")
     if who == "user":
         (work / "balance").write_text("0")
-    assert run(cluster.runner, work, "two") == (0, "0++", False)
+    assert run(cluster.runner, work, "two") == (1, "0" if who == "user" else "0++", True)
+    assert run(cluster.runner, work, "two", options=["--fresh"]) == (0, "0++", False)
     assert not os.listxattr(work)
 
 

@@ -42,6 +42,11 @@ def _now() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)  # It runs on while the machine is suspended.
 
 
+def _placeholder_for(item: str) -> str:
+    """It leads past the file, so that a reader is told that nothing is there."""
+    return f"{item}.absent{PLACEHOLDER}"
+
+
 def _set_folder_mode(folder: str, mode: int, umask: int) -> None:
     os.chmod(folder, rights.mode_in(os.path.dirname(folder), mode, umask) | S_IRWXU)
 
@@ -234,7 +239,7 @@ class Disk:
             except OSError:
                 return False
             try:
-                os.symlink(item + PLACEHOLDER, path)
+                os.symlink(_placeholder_for(item), path)
             except OSError:
                 self._put_back(path)
                 return False
@@ -248,7 +253,7 @@ class Disk:
 
     def _is_as_set_aside(self, path: str, old: str) -> bool:
         """A program may have written the file as it was moved, or another job may have taken it."""
-        if not is_placeholder(path) or readlink(path) != old + PLACEHOLDER:
+        if not is_placeholder(path) or readlink(path) != _placeholder_for(old):
             return False
         base = self._bases.get(path)
         return not base or (exists(old) and base.is_still("", old, lstat(old)))
