@@ -48,5 +48,6 @@ Seconds for a whole run on two slots and ext4, with 0.3.2 and the new code in tu
 | 2,000 outputs over old files | 16.6, 3.7, 10.7 | 30.9, 26.8, 42.2 |
 
 The last row is the price of plain calls. An old file took six syncs: three as it was set aside, and three as it was removed. 0.3.2 kept
-no old output that nothing had read. A small file now stays where it was set aside, which saves the second three: AFTER.
+no old output that nothing had read. A small file now stays where it was set aside, which saves the second three.
+At a load of 60, that row then took 9.4, 9.5 and 8.2 s, against 3.5, 3.8 and 3.0.
 One sync for a whole round of files is not built.
