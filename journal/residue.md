@@ -50,6 +50,7 @@ stay too, and so does `side_writes.py`: it serves results that the script has no
 | One trial that leaves the same value shows that a variable is overwritten | Member 0 left an allocated array of zeros, so member 1 proved nothing. And `sums[month % 6] += x` passes while the months differ. Evidence is now kept apart for calls that write on top of earlier changes. |
 | What differs between two clean runs is noise | A model that seeds Fortran's generator in its first call differs between clean runs of the others. That generator is now state only once it is seeded. A variable that the call only reads is never excused as noise. |
 | A repeat of the first run starts as that did | A worker keeps what a cached object loads lazily, and tells only its digest. The repeat then began from another value, and a real difference passed for noise: wrong in 3 of 10 loaded runs. |
+| To look at all of a holder's variables for each call costs little | A cached object or a memo's entry for each of 3,000 members took 44 s and 12 s, against 0.2 s. Digests are now sums over pieces, and a proven line's calls are judged by their own entries: 0.6 s and 0.7 s. |
 | Every call leaves a ticket | One that dies for want of an allocation does not. Its crash is now withheld, and it runs once more. |
 | A done call can always run again | Its blobs were kept only as 256 MB of spares. They are now kept, up to 1 GiB, until it has retired. |
 

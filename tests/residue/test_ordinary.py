@@ -81,6 +81,21 @@ def test_it_needs_few_trials(name, cluster, tmp_path):
     assert run(expression, cluster, tmp_path).count("ran\n") <= MEMBERS + most_trials
 
 
+def test_a_call_that_returns_to_an_earlier_calls_entry_finds_it(cluster, tmp_path):
+    """By then its line is trusted to ignore the entries that it leaves alone."""
+    script = """
+@functools.cache
+def visits(site):
+    return []
+@task
+def visit(site):
+    visits(site).append(site)
+    return len(visits(site))
+print([visit(site) for site in [*range(50), 2, 3, 2]])
+"""
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, {SCRIPT: with_imports(script)}))
+
+
 def test_a_worker_keeps_what_a_cached_object_loads_at_its_first_use(cluster, tmp_path):
     stderr = run("shared().table()[m]", cluster, tmp_path, members=100)
     assert stderr.count("loaded\n") <= 3 * cluster.nodes * cluster.slots

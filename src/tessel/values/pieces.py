@@ -20,23 +20,24 @@ def unpack(piece: Piece) -> tuple[np.ndarray, np.ndarray]:
     return np.flatnonzero(bits), np.frombuffer(piece.data, np.uint32)
 
 
-def overlaid(before: Pieces, start: Pieces, end: Pieces, width: int) -> Pieces:
-    """Return `before` with the changes from `start` to `end`, in words of `width` cells."""
-    result = {}
-    for key in before | start | end:
+def overlaid(
+    before: Pieces, start: Pieces, end: Pieces, width: int
+) -> Iterator[tuple[tuple[str, int], Piece | None]]:
+    """Yield the pieces that `before` gets by the changes from `start` to `end`.
+
+    Those count in words of `width` cells.
+    """
+    for key in start | end:
         old, first, last = pieces = before.get(key), start.get(key), end.get(key)
         if first == last:
-            last = old
-        elif first != old and old and last and old.mask and _covers(last, old, first):
-            pass
-        elif first != old and _are_memory(pieces):
+            continue
+        is_covered = first is None and old and last and old.mask == last.mask
+        if first != old and not is_covered and _are_memory(pieces):
             olds, firsts, lasts = _spread(pieces)
             is_new = (firsts != lasts).reshape(-1, width).any(axis=1).repeat(width)
             cells = np.where(is_new, lasts, olds)
             last = _gather(cells, (old.links if old else {}) | (last.links if last else {}))
-        if last is not None:
-            result[key] = last
-    return result
+        yield key, last
 
 
 def is_mixture(found: Pieces, before: Pieces, start: Pieces, end: Pieces) -> bool:
@@ -61,10 +62,6 @@ def overlapping(before: Pieces, start: Pieces, end: Pieces) -> set[str]:
             old, last = (int.from_bytes(each[key].mask, "little") for each in (before, end))
             found |= {key[0]} if old & last or not (old and last) else set()
     return found
-
-
-def _covers(last: Piece, old: Piece, first: Piece | None) -> bool:
-    return first is None and last.mask == old.mask
 
 
 def _are_memory(pieces: tuple[Piece | None, ...]) -> bool:

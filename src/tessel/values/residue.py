@@ -49,10 +49,21 @@ class Value(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     @classmethod
     def of(cls, pieces: Pieces) -> "Value":
-        if not pieces:
-            return FRESH
-        targets = (target for piece in pieces.values() for target, _ in piece.links.values())
-        return cls(hash64(encode(sorted(pieces.items()))), pieces, NOWHERE not in targets)
+        return FRESH.changed(dict(pieces))
+
+    def changed(self, news: dict[tuple[str, int], Piece | None]) -> "Value":
+        """Return it with some pieces replaced, or removed. That takes no look at the others."""
+        assert self.pieces is not None
+        digest, pieces = self.digest, self.pieces.copy()
+        for key, piece in news.items():
+            digest -= hash64(encode((key, pieces[key]))) if key in pieces else 0
+            if piece is None:
+                pieces.pop(key, None)
+            else:
+                digest, pieces[key] = digest + hash64(encode((key, piece))), piece
+        doubtful = filter(None, news.values()) if self.can_travel else pieces.values()
+        targets = (target for piece in doubtful for target, _ in piece.links.values())
+        return Value(digest % 2**64, pieces, NOWHERE not in targets)
 
     @property
     def size(self) -> int:

@@ -28,8 +28,11 @@ class Entries:
         self._objects: list[Any] = []  # Those that the call has brought.
         self._numbers: dict[int, int] = {}
         self._properties: list[Entry] = []  # Of those objects.
+        self._made: list[Entry] = []  # In caches, by the running task.
         self._followed: set[int] = set()  # The ids of their values, until the call has ended.
-        self._uses: dict[Any, int] = {}  # Of each cache that the task can reach, before it began.
+        self._uses: dict[
+            Any, tuple[int, int]
+        ] = {}  # Of each cache that the task can reach, before it began.
         self._last: dict[Variable, int] = {}  # The digest that a task has last left.
         self._cleared: set[str] = set()  # Holders, by the running task.
         self._steady: set[Variable] = set()
@@ -73,7 +76,10 @@ class Entries:
         holders &= {v.holder for v in self._start} | caches.holders()
         holders, self._cleared = holders | self._cleared, set()
         end, self._start = dict(self._start), {}
-        for entry in (*caches.kept_entries(), *properties):
+        # With no hit, a task has had only the entries that it made.
+        has_hit = not uses or any(cache.cache_info().hits != uses[cache][0] for cache in uses)
+        kept, made, self._made = caches.kept_entries(), self._made, []
+        for entry in (*(kept if has_hit else made), *properties):
             changed = entry.look()
             if changed is not None and not (entry in properties or caches.has(entry)):
                 continue
@@ -121,7 +127,11 @@ class Entries:
         if value != FRESH:
             entry.give(value)
         if entry.can_change or entry.value != FRESH:
-            (owner.keep if isinstance(owner, caches.Copy) else self._properties.append)(entry)
+            if isinstance(owner, caches.Copy):
+                owner.keep(entry)
+                self._made.append(entry)
+            else:
+                self._properties.append(entry)
         return entry.result
 
     def _written(self) -> dict[str, tuple[bool, object]]:
@@ -142,8 +152,9 @@ def _stamp(path: str) -> object:
     return status.st_size, status.st_mtime_ns
 
 
-def _count(cache: Any) -> int:
-    return sum(cache.cache_info()[:2])
+def _count(cache: Any) -> tuple[int, int]:
+    hits, misses, *_ = cache.cache_info()
+    return hits, misses
 
 
 def _problem(changed: Any) -> str:

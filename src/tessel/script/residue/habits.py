@@ -56,8 +56,7 @@ def _overlaid(width: int, meeting: Meeting) -> Value:
         return truth
     if truth.pieces is None or start.pieces is None or end.pieces is None:
         return unknown(truth)
-    found = pieces.overlaid(truth.pieces, start.pieces, end.pieces, width)
-    return end if found == end.pieces else Value.of(found)
+    return truth.changed(dict(pieces.overlaid(truth.pieces, start.pieces, end.pieces, width)))
 
 
 class Way(enum.Enum):
@@ -110,6 +109,11 @@ class Habits(msgspec.Struct, array_like=True):
             or len(record.passed) >= ENOUGH_PASSES
             or (meeting.truth.digest, meeting.end.digest) in record.passed
         )
+
+    def ignores_other_entries(self, holder: str) -> bool:
+        """Say whether calls have shown that they neither need nor remove those that they leave."""
+        record = self.records.get((Variable(holder, ""), False, 0))
+        return record is not None and record.ways == [Way.SETS_WORDS, Way.SETS_CELLS]
 
     def outcome(self, meeting: Meeting) -> Value | None:
         """Return what a call leaves line by line, or None if only a trial can tell."""

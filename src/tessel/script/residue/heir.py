@@ -63,7 +63,7 @@ class Heir:
         self._link, self._judge, self._output = link, judge, output
         self.objects = judge.objects
         self._copies: dict[compiled.Library, _Copy] = {}
-        self._offered: State = judge.state
+        self._offered = judge.changes
         self._words: dict[int, Set[str]] = {}  # By site.
         self._is_closed = False
         hooks.assigning = lambda owner: _Assignment(self, owner)
@@ -116,8 +116,8 @@ class Heir:
         return any(self._copy(library).reaches(array) for library in compiled.loaded())
 
     def after_sync(self) -> None:
-        if self._judge.state is not self._offered and self._link.settled >= self._link.next_ticket:
-            self._offered = self._judge.state
+        if self._judge.changes != self._offered and self._link.settled >= self._link.next_ticket:
+            self._offered = self._judge.changes
             for library in compiled.LIBRARIES:
                 self._take_on(self._copy(library))
 
@@ -158,7 +158,7 @@ class Heir:
         library = copy.library
         if self._link.settled >= self._link.next_ticket:
             self._judge.catch_up(self._link.next_ticket)
-        state = residue.held_by(self._judge.state, library.holders)
+        state = residue.held_by(self._judge.state.copy(), library.holders)
         if not (news := residue.differing(state, copy.taken)):
             return None
         lost = {v for v, value in state.items() if value.pieces is None or not value.can_travel}

@@ -84,8 +84,9 @@ class Judge:
     def __init__(self, link: Link, sites: Sites, objects: Named) -> None:
         self.objects = objects
         self._link, self._sites, self.starts = link, sites, Starts(link, objects)
-        #: As it is line by line, after the calls that have retired. It is replaced, not changed.
+        #: As it is line by line, after the calls that have retired. Other threads copy it first.
         self.state: State = {}
+        self.changes = 0  #: How often that has changed.
         self.writers: dict[str, set[int]] = {}  #: Sites, by holder.
         #: By holder or variable, the ticket before which the script has used it without waiting.
         self.used_before: dict[str | Variable, int] = {}
@@ -169,6 +170,7 @@ class Judge:
         while self.overridden and self.overridden[0][0] <= ticket:
             is_set = self.overridden.popleft()[1]
             self.state = {v: value for v, value in self.state.items() if not is_set(v)}
+            self.changes += 1
 
     def refusal(self, sites: list[Site], what: object, user: str = "") -> JobStopped:
         """Return an error that stops the job, whose next run then needs no state from workers."""
@@ -195,14 +197,18 @@ class Judge:
         return names.within_reach(residue.held_by(self.state, run.left.holders))
 
     def _review(self, line: _Line, run: _Run) -> None:
-        meetings, asked = run.meetings(self._truth(run)), run.left.start
+        asked = run.left.start
+        is_due = line.untried >= line.next_sample[0] and time.monotonic() >= line.next_sample[1]
+        is_proven = line.untried >= _SAMPLE_CALLS and not (is_due or line.habits.is_ordered)
+        if is_proven and self._retire_quickly(line, run):
+            return
+        meetings = run.meetings(self._truth(run))
         needs_values = not _is_known(run.end) and asked.most_bytes is None
         if not meetings and not needs_values and (asked.is_own or _can_travel(run.start)):
             self._retire(line, run, {})
             return
         outcomes = {meeting.variable: line.habits.outcome(meeting) for meeting in meetings}
         is_trusted = bool(meetings) and None not in outcomes.values() and not line.habits.is_ordered
-        is_due = line.untried >= line.next_sample[0] and time.monotonic() >= line.next_sample[1]
         is_new = run.report.floor >= 0
         # Whatever comes after a line's last call may need the values that it left.
         is_last = is_new and run.report.ticket >= self._last_calls.get(run.report.site, math.inf)
@@ -218,6 +224,18 @@ class Judge:
             self.starts.run_again(run.report, Start(self._sample(run.start), _MOST_BYTES))
         else:
             self._try(line, run)
+
+    def _retire_quickly(self, line: _Line, run: _Run) -> bool:
+        """A cache may have an entry for each call, so look only at those that this one has."""
+        holders = run.left.holders
+        if not (run.is_whole and all(line.habits.ignores_other_entries(each) for each in holders)):
+            return False
+        meetings = run.meetings({v: self.state[v] for v in run.end if v in self.state})
+        outcomes = {meeting.variable: line.habits.outcome(meeting) for meeting in meetings}
+        if is_trusted := None not in outcomes.values():
+            line.untried += 1
+            self._retire(line, run, outcomes)
+        return is_trusted
 
     def _try(self, line: _Line, run: _Run) -> None:
         truth = self._truth(run)
@@ -363,7 +381,10 @@ class Judge:
             if run.report.ticket < max(used):
                 raise self.refusal([site], variable, f"the script, after {site.file}:{site.line},")
         if changes:
-            self.state = {v: value for v, value in (self.state | changes).items() if value != FRESH}
+            self.state |= changes
+            for variable in [v for v, value in changes.items() if value == FRESH]:
+                del self.state[variable]
+            self.changes += 1
             self._samples |= {v: value for v, value in changes.items() if value.pieces is not None}
             self._prime_ordered()
         if len(self._samples) > self._sweep_at:
