@@ -20,7 +20,12 @@ The cluster's own timing is not controlled: the scheduler waits until it is stil
 | A folder that was never made | Seeds, in 4 of 400 scenes | Any pending output implied its folder, even one that was no file. |
 | A refusal, "it keeps changing" | Seeds, in 1 of 600 | A task was given a pending folder's files, and still saw those on disk that the folder had lost. |
 | A folder seen too early | Reading | A later output that the script had synced brought its folder, and nothing said when. |
+| An output missed when a later call writes its whole folder | Seeds, in 1 of 360 | That call takes the output's entry out of the table, and listings asked only the table. |
+| A pending folder reported missing | Seeds, in 1 of 360 | The fix for the folder seen too early. |
+| The folder seen too early, after an output that is no file | Seeds, in 1 of 360 | Open: `folder_of_later_output_seen`. The folder is dated by its first output. |
 | A missing file opened | Reading; no test, as the window is two system calls | The library noted that the disk lacked a path, and then let the kernel look again. |
+
+The last batch of seeds still found one, so more may remain.
 
 The first guess, the first row, was right, and could not explain why the five bad runs had all printed "runs again". That led to the second.
 

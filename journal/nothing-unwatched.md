@@ -45,6 +45,11 @@ The thread that retires tasks could check a task before the script's thread had 
 for a change by the script, and stopped the job with "needs the older file, which cannot be sent". Watching a path now ends as it becomes pending,
 and a check of an older file waits until the call's outputs are in the table.
 
+## Two more guesses
+
+A program's `mkdir` counted as a claim only if the task's code had that word. Now any program's does, so one that makes a shared folder runs again if it ran beside the first.
+The script's `utime` of a small file is always kept for earlier tasks, and a change to a large file's time or permissions waits for them.
+
 ## What the first version broke
 
 No test failed, but a new script did: a `multiprocessing.Manager` in a task. It asks its socket for its address, which was a private one. It also makes one

@@ -25,6 +25,16 @@ process has it open, where any running program used to stop that. If it cannot f
 
 The result of a call that overwrites a pending file is withheld until all earlier tasks have retired, as it already was for netCDF.
 
+Sixteen members on four slots all write `history.npy`, and add it to a sum. Release 0.3.2 and the new code took turns, on a machine with a load of 60.
+The new code has other changes too, so this is an upper bound. Its wall times for empty tasks are mostly noise.
+
+| | 0.3.2 | New |
+| --- | --- | --- |
+| 320 steps of 50 ms, seconds | 4.42, 4.34, 4.41 | 4.33, 4.42, 4.49 |
+| 4,800 empty steps, seconds | 8.62, 1.88, 5.35 | 2.36, 2.79, 3.20 |
+| The same, the script's CPU | 0.38, 0.32, 0.31 | 0.57, 0.66, 0.64 |
+| The same, peak stored MB | 1.7, 0.9, 1.9 | 4.0, 3.9, 4.0 |
+
 ## Not done
 
 The plan was to repeat each rename and link on the real inode, and delete `followers.py`. That changes how files are published, which was being rebuilt.
