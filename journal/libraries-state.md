@@ -40,6 +40,8 @@ whose result is used. Looking at every call would find caches in all of them.
 A step that is given a number may be a seeding. The part that it changed is watched. A task's first call runs in the script:
 if the part moves before the task has seeded it, the calls stay there, and are right. Refusing, as for NumPy, would have
 refused a script that is right without it: one that seeds, and whose tasks build a layer and then load its weights.
+If tasks seed and the script then draws, it does not go on from their stream. That is an open bug: nothing can make the script's draw wait, and
+a refusal would meet every script that builds a layer in order to load a task's weights.
 A worker refuses a later call that draws. It tells a draw from a cache by seeding twice in a fork: only a generator goes back.
 
 ## What went wrong on the way
@@ -49,6 +51,8 @@ A worker refuses a later call that draws. It tells a draw from a cache by seedin
 - Zarr writes on a thread of its own, so `zarr.create_array` seemed to do nothing outside. All threads are now heard, and a worker's step may write nothing.
 - OpenCV keeps its generator behind `pthread_getspecific`, and its functions name no module. nanobind's name one that does not exist.
 - `scipy.optimize.fmin(f, x)` as a statement would have been a step, and each worker would have run all the tasks in `f`. A call that calls a task is now left alone.
+- Tasks that seed for themselves turned serial, in some builds only. A stale pointer in one of pybind11's records led to a temporary list of the
+  survey's own, and that memory then became Python's table of arenas. A block that has been freed no longer counts, and blocks are found by a walk of the heap.
 - DuckDB's rows are out of a survey's reach. Once a function has changed compiled state, its later calls with other plain arguments count unseen.
 - 1,200 calls of `sklearn.set_config` in a loop took over 200 s: workers cannot go back, and each new one took all steps. Past 16, a
   setter's last number now takes the place of the one before. That is a guess by the function's name, and is confined to such loops. It takes 22 s, on a busy machine.

@@ -245,7 +245,10 @@ static size_t block_words(Word address, Word low, Word high, Word freed) {
     }
     Word cls = ((Word *)address)[1];
     int is_object = count && count < 1 << 24 && cls == (Word)&PyType_Type;
-    return is_object ? 0 : size / sizeof(Word) - 2;
+    /* Python's table of its arenas, which any allocation changes. The first has 63 or 64 pools. */
+    Word pools = size > 48 ? ((Word *)address)[2] >> 32 : 0;
+    int is_arenas = count && count % 4096 == 0 && (pools == 63 || pools == 64);
+    return is_object || is_arenas ? 0 : size / sizeof(Word) - 2;
 }
 
 /* glibc writes this into each block that it keeps for quick reuse, and which looks live. */
@@ -253,6 +256,23 @@ static Word freed_mark(void) {
     Word *volatile block = malloc(1000);
     free(block);
     return block ? block[1] : 0;
+}
+
+/* Return a bit for each 16 bytes of the heap: whether a block may start there. An old header can lie
+ * in unused parts of a newer block, so only a walk from the first tells. Past a gap, any may. */
+static unsigned char *block_starts(Word low, Word high) {
+    size_t size = (high - low) / 128 + 2;
+    unsigned char *bits = PyMem_RawCalloc(size, 1);
+    Word at = (low + 15) / 16 * 16 + 16, step = 32;
+    for (; bits && at < high && at < (Word)sbrk(0) && step >= 32; at += step) {
+        bits[(at - low) / 128] |= 1 << (at - low) / 16 % 8;
+        step = ((Word *)at)[-1] & ~(Word)15;
+        step = step > high - at + 16 ? 0 : step;
+    }
+    if (bits && at < high) {
+        memset(bits + (at - low) / 128, 255, size - (at - low) / 128);
+    }
+    return bits;
 }
 
 static PyObject *follow(PyObject *module, PyObject *args) {
@@ -264,8 +284,10 @@ static PyObject *follow(PyObject *module, PyObject *args) {
     Words spans = {0}, seen = {0};
     Word freed = freed_mark();
     lowest = low;
-    highest = Py_MAX(highest, (Word)sbrk(0));
-    int failed = 0;
+    Word high = Py_MAX(lowest, (Word)sbrk(0));
+    highest = Py_MAX(highest, high);
+    unsigned char *starts = block_starts(low, high);
+    int failed = starts == NULL && PyErr_NoMemory() == NULL;
     for (size_t at = 0; !failed && at < given.len / sizeof(Word); at++) {
         failed = push(&spans, ((Word *)given.buf)[at]);
     }
@@ -273,7 +295,9 @@ static PyObject *follow(PyObject *module, PyObject *args) {
         for (size_t end = spans.count; !failed && next < end; next += 2) {
             for (size_t at = 0; !failed && at < spans.items[next + 1]; at++) {
                 Word word = ((Word *)spans.items[next])[at];
-                size_t size = word < (Word)low ? 0 : block_words(word, low, (Word)sbrk(0), freed);
+                int may_start = word >= lowest && word < high &&
+                                starts[(word - low) / 128] >> (word - low) / 16 % 8 & 1;
+                size_t size = !may_start ? 0 : block_words(word, low, (Word)sbrk(0), freed);
                 int is_new = size && size <= (size_t)largest ? add(&seen, word) : 0;
                 failed = is_new > 0 ? push(&spans, word) | push(&spans, size) : is_new;
             }
@@ -282,8 +306,17 @@ static PyObject *follow(PyObject *module, PyObject *args) {
     PyObject *result = failed ? NULL : as_bytes(&spans);
     PyMem_RawFree(spans.items);
     PyMem_RawFree(seen.items);
+    PyMem_RawFree(starts);
     PyBuffer_Release(&given);
     return result;
+}
+
+static PyObject *has_gone(PyObject *module, PyObject *args) {
+    Py_ssize_t address, words;
+    if (!PyArg_ParseTuple(args, "nn", &address, &words)) {
+        return NULL;
+    }
+    return PyBool_FromLong(block_words(address, lowest, (Word)sbrk(0), freed_mark()) != (size_t)words);
 }
 
 static PyObject *copy(PyObject *module, PyObject *args) {
@@ -329,6 +362,7 @@ static PyMethodDef functions[] = {
     {"insides", insides, METH_VARARGS},
     {"libraries", libraries, METH_NOARGS},
     {"follow", follow, METH_VARARGS},
+    {"has_gone", has_gone, METH_VARARGS},
     {"copy", copy, METH_VARARGS},
     {"differences", differences, METH_VARARGS},
     {NULL},

@@ -15,6 +15,9 @@ def libraries() -> list[tuple[bytes, bytes]]:
 def follow(spans: bytes, heap: int, depth: int, most_words: int, /) -> bytes:
     """Return the spans, and then the blocks of `malloc`'s that they lead to."""
 
+def has_gone(address: int, words: int, /) -> bool:
+    """Say whether a block that `follow` found has been freed."""
+
 def copy(spans: bytes, /) -> bytes: ...
 def differences(one: bytes, other: bytes, /) -> bytes:
     """Return the indexes of the words that differ."""

@@ -44,6 +44,17 @@ class Changes(NamedTuple):
 class Survey:
     def __init__(self, wanted: Collection[str], more: Iterable[Any] = ()) -> None:
         self._packages = packages.used_by(wanted)
+        self._context = dict(contextvars.copy_context())
+        self._walk(wanted, more)
+        self._others = self._look_at_others()
+        self._marks = _survey.marks(self.objects)
+        self._specific = _thread_specific()
+        roots = self._variables() + pack([self._specific.buffer_info()]) + _insides(self.objects)
+        self._first_block = len(roots) // 16
+        self._spans = _survey.follow(roots, _heap_start(), _DEPTH, _MOST_WORDS)
+        self._memory = _survey.copy(self._spans)
+
+    def _walk(self, wanted: Collection[str], more: Iterable[Any]) -> None:
         modules = sorted([*sys.modules.items()], key=lambda item: item[0] not in wanted)
         self._modules = {
             id(packages.names_of(module)): name
@@ -51,27 +62,19 @@ class Survey:
             if name.partition(".")[0] in self._packages and packages.is_surveyed(name)
         }
         roots = [packages.names_of(sys.modules[name]) for name in reversed(self._modules.values())]
-        self._context = dict(contextvars.copy_context())
         self.objects, self._holders = _survey.reach(
             [*roots, *self._context.values(), *more], _fences(len(sys.modules))
         )
-        self._others = self._look_at_others()
-        self._marks = _survey.marks(self.objects)
-        self._specific = _thread_specific()
-        self._keys = pack([self._specific.buffer_info()])
-        self._spans = blocks_of(self.objects, self._variables() + self._keys)
-        self._memory = _survey.copy(self._spans)
 
     def changes(self) -> Changes:
-        words = _indexes(self._memory, _survey.copy(self._spans))
+        places = self._places(_indexes(self._memory, _survey.copy(self._spans)))
         objects = [self.objects[at] for at in _indexes(self._marks, _survey.marks(self.objects))]
         context = dict(contextvars.copy_context())
         objects += [item for key, item in context.items() if self._context.get(key) is not item]
         others_changed = self._others != self._look_at_others() or len(context) < len(self._context)
-        is_any = bool(words or objects or others_changed)
-        places = self._places(words)
         spans = [_around(span, offsets) for (span, _), offsets in places.items()]
-        return Changes(objects, spans, max(map(len, places.values()), default=0), is_any)
+        words = max(map(len, places.values()), default=0)
+        return Changes(objects, spans, words, bool(places or objects or others_changed))
 
     def way_to(self, item: Any) -> tuple[str, list[Any]] | None:
         """Return a module, and the objects that lead from it to an item, if any module does."""
@@ -108,7 +111,9 @@ class Survey:
         found: dict[tuple[Span, int], list[int]] = {}
         for word in words:
             offset = word - starts[at := bisect.bisect(starts, word) - 1]
-            found.setdefault((spans[at], offset // _PAGE_WORDS), []).append(offset)
+            # An old pointer may lead to anyone's block. To free its own, a library changes more.
+            if at < self._first_block or not _survey.has_gone(*spans[at]):
+                found.setdefault((spans[at], offset // _PAGE_WORDS), []).append(offset)
         return found
 
 
@@ -148,9 +153,12 @@ def packages_among(values: list[Any]) -> set[str]:
     return {*map(packages.of, (*values, *kinds, *filter(callable, objects)))} - {""}
 
 
-def blocks_of(objects: list[Any], variables: bytes = b"") -> bytes:
-    spans = variables + _survey.insides(objects, _random.Random)
-    return _survey.follow(spans, _heap_start(), _DEPTH, _MOST_WORDS)
+def blocks_of(objects: list[Any]) -> bytes:
+    return _survey.follow(_insides(objects), _heap_start(), _DEPTH, _MOST_WORDS)
+
+
+def _insides(objects: list[Any]) -> bytes:
+    return _survey.insides(objects, _random.Random)
 
 
 def _thread_specific() -> "array[int]":

@@ -25,7 +25,7 @@ Run = Callable[[], Any]
 
 class Homes:
     def __init__(self) -> None:
-        #: For a task's code and a generator, whether the task draws from it without seeding it.
+        #: For a line's task and a generator, whether the task draws from it without seeding it.
         self._draws: dict[tuple[object, history.Seeded], bool] = {}
         self._passed: set[tuple[object, Trial | None]] = set()  # With a task's code.
         self._packing: tuple[Site, Any, Any] | None = None  # A call's site and arguments.
@@ -98,7 +98,7 @@ class Homes:
 
     def _choose(self, site: Site, program: Program, values: Any) -> Callable[[Run], Any] | None:
         _check_lent()
-        key = _code_of(site)
+        key = site.number, _code_of(site)
         doubted = [each for each in history.seeded.values() if self._draws.get((key, each), True)]
         if not (doubted or history.unmatched):
             return None
@@ -110,7 +110,7 @@ class Homes:
         return functools.partial(self._try, site, key, doubted) if doubted else None
 
     def _try(self, site: Site, key: object, doubted: list[history.Seeded], run: Run) -> Any:
-        """A task's first call shows whether it goes on with a stream, or can run anywhere."""
+        """A line's first call shows whether it goes on with a stream, or can run anywhere."""
         for each in doubted:
             each.stream.mark()
             each.has_seeded = each.drew_first = False
