@@ -193,6 +193,25 @@ static int redirect_pointers(struct dl_phdr_info *info, size_t size, void *conte
     return error;
 }
 
+static int is_in_front_at(struct dl_phdr_info *info, size_t size, void *address) {
+    if (!segment_at(info, PT_LOAD, (uintptr_t)address))
+        return 0;
+    bool has_hook = false;
+    for (const Hook *hook = hooks; hook < hooks + hook_count && !has_hook; hook++)
+        has_hook = hook->first && segment_at(info, PT_LOAD, hook->first);
+    return is_own(info) || (has_hook && !is_libc(info)) ? 1 : -1;
+}
+
+/* Whether this code is a hook's, or that of a library which stands before them. */
+bool is_in_front(void *address) { return dl_iterate_phdr(is_in_front_at, address) > 0; }
+
+bool has_others_in_front(void) {
+    for (const Hook *hook = hooks; hook < hooks + hook_count; hook++)
+        if (hook->first && hook->first != hook->own && is_in_front((void *)hook->first))
+            return true;
+    return false;
+}
+
 static int failure;
 
 static void redirect_once(void) {

@@ -13,6 +13,7 @@
 #include "libraries.h"
 #include "observer.h"
 
+#include <execinfo.h>
 #include <link.h>
 #include <pthread.h>
 
@@ -47,7 +48,8 @@ static uintptr_t python_start, python_bytes;
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static pthread_cond_t news = PTHREAD_COND_INITIALIZER;
 static Request *requests;
-static bool is_stalled; /* A request is late, and Python has not run since. */
+static bool has_preloads; /* Of the user's, such as a profiler. */
+static bool is_stalled;   /* A request is late, and Python has not run since. */
 
 static int raise_later(void *error) {
     PyErr_SetObject((PyObject *)Py_TYPE((PyObject *)error), error);
@@ -170,12 +172,21 @@ static bool spell(char *whole, int at, const char *path) {
     return at == AT_FDCWD ? snprintf(whole, PATH_MAX, "%s", path) > 0 : spell_out(whole, at, path);
 }
 
-/* The interpreter raises events of its own. */
+static bool is_in_python(void *address) { return (uintptr_t)address - python_start < python_bytes; }
+
+/* The interpreter raises events of its own. Its call may have come through a preloaded library. */
+static bool is_passed_on_for_python(void) {
+    void *callers[16];
+    int count = has_preloads ? backtrace(callers, 16) : 0, at = 0;
+    while (at < count && !is_in_python(callers[at]) && is_in_front(callers[at]))
+        at++;
+    return at < count && is_in_python(callers[at]);
+}
+
 int announce(void *caller, Use use, int at, const char *path, int flags, int second_at,
              const char *second) {
-    if ((uintptr_t)caller - python_start < python_bytes || log_pauses || !path ||
-        (use != STARTING && is_systems(path)) || RAW(getpid) != listening_process ||
-        !Py_IsInitialized())
+    if (is_in_python(caller) || log_pauses || !path || (use != STARTING && is_systems(path)) ||
+        RAW(getpid) != listening_process || !Py_IsInitialized() || is_passed_on_for_python())
         return 0;
     int error = errno;
     Request request;
@@ -229,6 +240,8 @@ static int find_python(struct dl_phdr_info *info, size_t size, void *code) {
 int tessel_libraries_listen(const char *library) {
     int error = join_process(library);
     dl_iterate_phdr(find_python, PySys_Audit);
+    if ((has_preloads = has_others_in_front()))
+        backtrace((void *[1]){0}, 1); /* Its first call loads a library. */
     listening_process = error ? 0 : RAW(getpid);
     return error;
 }

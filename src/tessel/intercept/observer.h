@@ -199,6 +199,8 @@ void set_library_path(const char *path);
 
 /* join.c */
 int redirect_libc(void);
+bool is_in_front(void *address);
+bool has_others_in_front(void);
 int join_process(const char *library);
 void *original_symbol(const char *name, const char *version);
 

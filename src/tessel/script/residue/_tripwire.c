@@ -44,6 +44,7 @@ static void tell(Wire *wire) {
     PyErr_Fetch(&kind, &value, &traceback);
     PyObject *answer = listener ? PyObject_CallFunction(listener, "n", wire - wires) : NULL;
     if (answer == Py_False) {
+        set_armed(wire, 0); /* An earlier fault's `arm_again` may have run inside the listener. */
         Py_AddPendingCall(arm_again, wire);
     } else if (answer != NULL && PyExceptionInstance_Check(answer)) {
         Py_AddPendingCall(raise_later, Py_NewRef(answer));
