@@ -13,7 +13,7 @@ decided answers.
 | --- | --- | --- |
 | Search more places for the path | | The next script hides it elsewhere. |
 | **Follow temporary folders like any other** | 0.4 ms more for a task that makes a temporary file; no change for staging a netCDF file or running `cc` | Chosen. `reach.py` and `turns.py` are gone, 336 lines. |
-| The same for `/dev/shm`, `~/.cache`, `~/.config` and five other caches | The tests of libraries, tools and MPI pass | Chosen. A cache that a task fills now travels to the script's machine, unless it is untracked. |
+| The same for `/dev/shm`, `~/.cache`, `~/.config` and five other caches | The 219 tests that name such folders, locks, Matplotlib or MPI pass | Chosen. A cache that a task fills now travels to the script's machine, unless it is untracked. |
 | The same for a node's own `TMPDIR` | Not built | The script's machine may lack that folder, and the task would be told that it is missing. It stays in place, unless it is the script's too. |
 | **Trace all of a static program's writes** | 35 µs each, up from 2 to 5 | Chosen. |
 
