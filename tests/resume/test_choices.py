@@ -7,6 +7,7 @@ import pytest
 
 from tessel.undo import Job, finding
 from tests.support.scripts import EMBEDDED, PYTHON, SCRIPT, SEQUENTIAL, write_files
+from tests.support.stores import await_seals
 
 SOURCE = """
     import tessel
@@ -115,6 +116,7 @@ def test_a_copy_with_no_log_changes_nothing(cluster, work):
 
 
 def lose_log(work):
+    await_seals(work)
     shutil.rmtree(finding.find(Job(str(work), SCRIPT)).folder)
 
 
