@@ -132,6 +132,19 @@ def assigned() -> list[Patch]:
     return [patch for patch in found if can_travel(patch)]
 
 
+def stranded() -> list[tuple[Any, str]]:
+    """Return the places of functions that are replaced by what cannot travel.
+
+    A `Mock` can, but would count its calls in the worker.
+    """
+    now = ((owner, name, vars(owner).get(name)) for owner, name in [*replaced.values()])
+    return [
+        (owner, name)
+        for owner, name, value in now
+        if type(value).__module__ == "unittest.mock" or not can_travel(value)
+    ]
+
+
 def carries(symbol: str, address: int, size: int) -> bool:
     """Say whether a compiled library's variable is one of f2py's that travels as a patch."""
     for (_, name), owner in _on_objects.items():

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any
 
+from tessel.ambient import patches, state
 from tessel.ambient.installed import outside, packages, steps, surveys, wholeness
 from tessel.script.ambient.installed import history, subclasses
 from tessel.script.ambient.installed.objects import Doubt, Trial, doubt_about
@@ -15,10 +16,13 @@ from tessel.script.submit import Submit, Submitted
 from tessel.script.tasks import Task
 from tessel.values import definitions, hooks
 from tessel.values.encoder import Encoder
+from tessel.values.patches import replaced
+from tessel.values.process import State
 from tessel.values.program import Program
 from tessel.values.reach import Reach
 
 _CONTAINERS: tuple[type, ...] = list, tuple, type({}.values())
+_stranded: tuple[State | None, list[tuple[Any, str]]] = None, []
 
 Run = Callable[[], Any]
 
@@ -51,6 +55,9 @@ class Homes:
             self._met.add(site.number)
             subclasses.look()
         blocks = None
+        if replaced and (name := _stranded_for(_program_of(task), site, (args, kwargs))):
+            reason = f"the script has replaced `{name}` with what cannot be shared. Use a function"
+            return functools.partial(self._settle, site, None, reason, None)
         if history.needs_a_look:
             if settle := self._choose(site, _program_of(task), (args, kwargs)):
                 return settle
@@ -145,6 +152,21 @@ def _is_among(value: Any, arguments: list[Any]) -> bool:
     lists = (each.values() if type(each) is dict else each for each in arguments)
     items = (item for each in lists if type(each) in _CONTAINERS for item in each)
     return any(value is each for each in itertools.chain(arguments, items))
+
+
+def _stranded_for(program: Program, site: Site, values: Any) -> str:
+    """Return the name of a library's function that a call may use, and is not replaced for it."""
+    places = _stranded_in(state.current())
+    used = packages.used_by(_packages_in(program, site.function, values)) if places else ()
+    names = (n for owner, n in places if packages.of(owner) in used or n in program.reach.words)
+    return next(names, "")
+
+
+def _stranded_in(current: State) -> list[tuple[Any, str]]:
+    global _stranded
+    if _stranded[0] is not current:
+        _stranded = current, patches.stranded()
+    return _stranded[1]
 
 
 def _program_of(task: Task) -> Program:
