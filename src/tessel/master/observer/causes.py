@@ -31,7 +31,7 @@ class Cause(Enum):
     SYNC_IN_LOOP = (
         "the script syncs here again and again, and submits nothing while it waits",
         "Move the sync out of the loop: keep the futures in a list, and sync the list afterwards."
-        " Printing a result, or computing with it, needs no sync.",
+        " Collect the results in a list, and use them after the loop.",
     )
     FEW_TASKS = (
         "there are fewer tasks than slots while the script waits for {task}",
