@@ -101,5 +101,5 @@ Each run pays about 20 syncs, and a watcher process.
 
 ## Not tried
 
-NFS and Lustre: the tests only refuse attributes, leases and times of birth to the deciding side. A second machine is another
+NFS and Lustre: the tests only refuse attributes, leases, locks and times of birth to the deciding side. A second machine is another
 name for this one. Leftovers of each undone run stay until the job ends, so many resumes take room for each.

@@ -32,11 +32,18 @@ def exists(path: str) -> bool:
 
 
 def is_folder(path: str) -> bool:
-    return exists(path) and stat.S_ISDIR(lstat(path).st_mode)
+    return stat.S_ISDIR(_mode_of(path))
 
 
 def is_file(path: str) -> bool:
-    return exists(path) and stat.S_ISREG(lstat(path).st_mode)
+    return stat.S_ISREG(_mode_of(path))
+
+
+def _mode_of(path: str) -> int:
+    try:
+        return lstat(path).st_mode
+    except OSError:
+        return 0
 
 
 def upwards(path: str) -> Iterator[str]:

@@ -53,7 +53,7 @@ def make(folder: str) -> None:
     """Make a private folder in a store, durably. A job that ends may remove the root meanwhile."""
     while not files.is_folder(folder):
         missing = [each for each in files.upwards(folder) if not files.exists(each)]
-        if not missing and not files.is_folder(folder):
+        if (status := files.status_of(folder)) and not stat.S_ISDIR(status.st_mode):
             raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), folder)
         with suppress(FileExistsError, FileNotFoundError):
             for each in reversed(missing):

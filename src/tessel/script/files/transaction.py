@@ -10,6 +10,7 @@ import os
 import sys
 import tempfile
 import threading
+import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -211,8 +212,11 @@ class Transaction:
         """The run ends with this, and leaves the job to be resumed."""
         self._flush()
         code = error.code if isinstance(error, SystemExit) else None
+        status, text = (code, "") if isinstance(code, int) else (None, str(code or ""))
+        if isinstance(error, Exception):
+            text = "".join(traceback.format_exception_only(error))
         with self.refusing():
-            self.run.stop(code if isinstance(code, int) else None, has_progressed=has_progressed)
+            self.run.stop(status, has_progressed=has_progressed, error=text)
 
     def _end(self, *, leaves_job: bool, is_open: bool = False) -> None:
         global current
