@@ -122,6 +122,23 @@ def test_a_log_that_gets_no_more_records_is_no_missed_work(project):
     assert project.saved() == [("errors", "oh")]
 
 
+@pytest.mark.parametrize(
+    "script",
+    [
+        'os.link("a", "b"); open("b", "r+").write(open("a").read() + "+"); stop(); os.remove("b")',
+        """os.mkdir("d"); os.path.exists("d/a"); Path("d/a").write_text("0+"); stop()
+os.rename("d", "e"); os.rename("e/a", "a")""",
+    ],
+    ids=["through a link", "in a folder that is renamed"],
+)
+def test_work_that_is_done_again_under_another_name_is_not_missed(project, script):
+    project.write(script, a="0")
+    project.stop()
+    project.write(script + "  # An edit.")
+    project.run()
+    assert project.read("a") == "0+"
+
+
 def test_runs_that_go_in_circles_are_told_so(project):
     project.write(STEP.replace("raise SystemExit", "os._exit"))
     notices = [project.run(status=99).stderr for _ in range(3)]

@@ -219,7 +219,7 @@ def test_a_run_on_another_machine_is_ended_by_its_watcher(project):
     elsewhere = (
         "from tessel.undo import machines, survivors\n"
         "machines.host = machines.boot = lambda: 'other'\n"
-        "survivors.holders = lambda file: []"
+        "survivors.holders = lambda *args: []"
     )
     with project.start() as first:
         first.stdout.readline()
@@ -232,7 +232,7 @@ def test_a_run_that_cannot_be_ended_stops_the_next(project):
     project.write(ROW.format("job") + PAUSE + ROW.format("late"))
     elsewhere = (
         "from tessel.undo import survivors\n"
-        "survivors.holders, survivors._PATIENCE_SECONDS = lambda file: [], 0.1"
+        "survivors.holders, survivors._PATIENCE_SECONDS = lambda *args: [], 0.1"
     )
     with project.start() as first:
         first.stdout.readline()

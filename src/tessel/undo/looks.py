@@ -122,9 +122,10 @@ class _Uses:
 
     def __init__(self, run: LoggedRun) -> None:
         self.seen, self.listed, self._new = set[str](), set[str](), set[str]()
-        self._touched, self._origins = removed_by(run), dict[str, str]()
+        records, self._gone = run.records(), removed_by(run)
+        self._touched, self._origins = changed_paths(records) | self._gone, dict[str, str]()
         self._read_empty = set[str]()
-        for each in run.records():
+        for each in records:
             if each.kind == Kind.LOOK and (each.a, each.b) == (Look.READ, 0):
                 self._read_empty.add(each.path)
             if each.kind == Kind.LOOK:
@@ -144,6 +145,8 @@ class _Uses:
         if not self._touched.isdisjoint(self._names(path)):
             return True
         if files.is_within(path, self._new) and files.exists(path):
+            return True
+        if files.is_within(path, self._gone):  # It has made the folder, and then taken that away.
             return True
         # SQLite moves this into the database only as the script exits.
         ahead = files.status_of(f"{path}-wal") if f"{path}-wal" in self._touched else None

@@ -67,8 +67,18 @@ class Record(NamedTuple):
 
 
 def changed_paths(records: Iterable[Record]) -> set[str]:
-    changes = [record for record in records if record.kind in CHANGES]
-    return {each.path for each in changes} | {e.other for e in changes if e.kind == Kind.MOVED}
+    """Return them. A file that is written through a new link changes under its old name too."""
+    paths, sources = set(), dict[str, str]()
+    for each in records:
+        if each.kind == Kind.LINK and each.other:
+            sources[each.path] = sources.get(each.other, each.other)
+        elif each.kind in CHANGES:
+            paths.add(each.path)
+        if each.kind == Kind.MOVED:
+            paths.add(each.other)
+        elif each.kind in (Kind.SIZE, Kind.META) and each.path in sources:
+            paths.add(sources[each.path])
+    return paths
 
 
 class Log:

@@ -8,7 +8,7 @@ import fcntl
 import os
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -39,15 +39,15 @@ def end(run: LoggedRun, notify: Notify) -> None:
     """Return once neither a run nor its watcher can change anything."""
     alive, watch = f"{run.folder}/alive", f"{run.folder}/watch"
     if is_alive(run):
-        if not _ancestors().isdisjoint(holders(alive)):
+        if not _ancestors().isdisjoint(found := holders(alive)):
             raise Refused(
                 "this run was started by a run of the same job, which is still alive. Give it"
                 " another name with --job"
             )
-        if not any(map(_is_paused, holders(alive))):
-            _wait(lambda: not holders(alive), _GRACE_SECONDS)
+        if not any(map(_is_paused, found)):
+            _wait(lambda: not holders(alive, found), _GRACE_SECONDS)
         if is_alive(run):
-            pids = ", ".join(map(str, holders(alive)))
+            pids = ", ".join(map(str, holders(alive, found)))
             where = f"process {pids}" if pids else f"on {run.entry.host}"
             notify(f"ending what is still alive of this job's last run ({where})")
         Path(run.folder, TAKEN).touch()
@@ -85,16 +85,16 @@ def is_held(file: str) -> bool:
     return False
 
 
-def holders(file: str) -> list[int]:
-    """Return the processes of this machine that map a file."""
+def holders(file: str, among: Iterable[int] | None = None) -> list[int]:
+    """Return the processes of this machine that map a file. To search them all is slow."""
     if not (status := files.status_of(file)):
         return []
     inode, ending = str(status.st_ino), "/" + "/".join(file.split("/")[-3:])
     found = []
-    for pid in filter(str.isdigit, os.listdir("/proc")):
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))) if among is None else among:
         with suppress(OSError), open(f"/proc/{pid}/maps", errors="surrogateescape") as maps:
             lines = (line for line in maps if line.endswith(ending + "\n"))
-            found += [int(pid)] * any(line.split()[4] == inode for line in lines)
+            found += [pid] * any(line.split()[4] == inode for line in lines)
     return found
 
 

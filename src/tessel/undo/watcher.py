@@ -66,8 +66,9 @@ def watch(folder: str, number: str, held: str) -> None:
 
 def _await_end(run: LoggedRun, alive: int, has_gone: threading.Event) -> None:
     if try_lock(alive, fcntl.LOCK_EX) is None:
-        while survivors.holders(f"{run.folder}/alive"):
-            time.sleep(_POLL_SECONDS)
+        while found := survivors.holders(f"{run.folder}/alive"):
+            while survivors.holders(f"{run.folder}/alive", found):
+                time.sleep(_POLL_SECONDS)
     with suppress(OSError):
         run.log[Head.FENCED] = 1  # A process holds no lock during its `exec`.
         Path(run.folder, "ended").touch()
