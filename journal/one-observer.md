@@ -58,6 +58,8 @@ Changing two 1 MiB records of a 2 GiB netCDF-4 file kept 2,293,760 bytes, which 
 - Preloading was thought to cover a program. `ctypes.CDLL("libc.so.6")` searches libc alone, in tasks too, so the symbols are redirected there as well.
 - Every connection was noted, and `mpirun` made a resume ask: it tries ten X displays. A refused one is now taken back.
 - `shm_open` makes a file past the hooks, so its removal looked like a stranger's.
+- A call was taken for a compiled library's by its return address. With a user's preloaded library in between, that held for Python's own too.
+  The stack is now read in that case.
 - A script that a task runs got no log, since the view is a transaction already. Its watcher took it for dead.
 
 ## Not covered
