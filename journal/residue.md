@@ -26,7 +26,7 @@ refused: 10 needed no trial, 11 needed one to three, and a model that counts its
 | **An image of the changes, with pointers as names** | Chosen. It is a value like any other, so faults and resumes need no new code. A trial is the call taken back and given a start, so its result is the true one, and nothing runs "behind the view". |
 
 The price is that some state cannot travel: an open `FILE *` or Fortran unit, or a block that another library allocated, such as a
-long `std::string`'s. A call that leaves such state is tried by running twice in one worker. If that differs the job stops, and a
+long `std::string`'s. A call that leaves such state is tried by running twice in one worker, which misses a dependence on other arguments. If that differs the job stops, and a
 note in the ledger has the next run keep those tasks in the script.
 
 For the same reason the name patterns in `homebound.py` stay, against the plan. They now choose only where a set-up task runs, and
@@ -51,6 +51,7 @@ stay too, and so does `side_writes.py`: it serves results that the script has no
 | What differs between two clean runs is noise | A model that seeds Fortran's generator in its first call differs between clean runs of the others. That generator is now state only once it is seeded. A variable that the call only reads is never excused as noise. |
 | A repeat of the first run starts as that did | A worker keeps what a cached object loads lazily, and tells only its digest. The repeat then began from another value, and a real difference passed for noise: wrong in 3 of 10 loaded runs. |
 | To look at all of a holder's variables for each call costs little | A cached object or a memo's entry for each of 3,000 members took 44 s and 12 s, against 0.2 s. Digests are now sums over pieces, and a proven line's calls are judged by their own entries: 0.6 s and 0.7 s. |
+| Addresses are far above ordinary numbers | Debian's Python is linked at a fixed address, and its heap starts near 10^7. There a word counts only if it leads to either end of a block, or into a small one. |
 | Every call leaves a ticket | One that dies for want of an allocation does not. Its crash is now withheld, and it runs once more. |
 | A done call can always run again | Its blobs were kept only as 256 MB of spares. They are now kept, up to 1 GiB, until it has retired. |
 

@@ -21,7 +21,7 @@ from tessel.values.residue import NOWHERE, Piece, Pieces, Value
 
 _SIZE = -1  # In place of an offset, for the piece that says how large a new block is.
 _LIBRARY = "/"  # Before its name, as a target.
-_MOST_BLOCKS = 2**15
+_MOST_BLOCKS, _SMALL_BYTES = 2**15, 1024
 _FEW_WORDS = 256  # To ask about each takes less time than to read all mappings.
 Target = tuple[str, int]
 
@@ -71,7 +71,7 @@ class Reader:
 
     def _target(self, word: int, holder: Change, index: int) -> Target | None:
         block = self._heap.block_at(word)
-        if word < heap.HIGH and not (block and block.start == word):
+        if word < heap.HIGH and not (block and _is_likely_inside(word, block)):
             is_address = not word % 8 and (block or self._heap.foreign_size(word))
             return (NOWHERE, 0) if is_address else None
         if block is None:
@@ -139,6 +139,11 @@ class Writer:
                 else:
                     block = self._blocks[name] = heap.Block(_blocks.allocate(size), size, False)
                 yield name, block.start
+
+
+def _is_likely_inside(word: int, block: heap.Block) -> bool:
+    """Where Python is linked at a fixed address the heap is low, among ordinary numbers."""
+    return block.size <= _SMALL_BYTES or word - block.start in (0, block.size)
 
 
 def _put(address: int, piece: Piece, starts: dict[str, int]) -> bytes:

@@ -6,10 +6,12 @@ effect, as on a file, no other process may make it again, and the entry itself t
 """
 
 import contextlib
+import ctypes
 import io
 import operator
 import pickle
 from collections.abc import Iterator
+from types import GeneratorType
 from typing import Any
 
 import numpy as np
@@ -31,7 +33,6 @@ class _Others:
     """An entry's objects that are not looked into, such as frames. Only small ones are watched."""
 
     def __init__(self, objects: list[Any]) -> None:
-        self._files = [(each, _position(each)) for each in objects if isinstance(each, io.IOBase)]
         self._copies: list[tuple[Any, Piece]] = []
         room = _MOST_OTHER_BYTES
         for each in objects[:_MOST_OTHERS]:
@@ -40,7 +41,10 @@ class _Others:
                     self._copies.append((each, Piece(b"".join(encoded))))
                     room -= size
         self._digests = [codec.fingerprint(each) for each, _ in self._copies]
-        self.are_watched = bool(self._files or self._copies)
+        copied = {id(each) for each, _ in self._copies}
+        rest = (each for each in objects[:_MOST_OTHERS] if id(each) not in copied)
+        self._iterators = [(each, _position(each)) for each in rest if isinstance(each, Iterator)]
+        self.are_watched = bool(self._iterators or self._copies)
 
     def changed(self) -> Any:
         """Merely reading an object can change its encoding, so that only says where to look."""
@@ -51,13 +55,20 @@ class _Others:
                 continue  # It has opened its file, say.
             if last != self._digests[at] and difference(_decode(copy), each) is not None:
                 return each
-        return next((file for file, position in self._files if _position(file) != position), None)
+        return next((each for each, at in self._iterators if _position(each) != at), None)
 
 
-def _position(file: Any) -> int | None:
-    with contextlib.suppress(OSError, ValueError):
-        return int(file.tell()) if file.readable() else 0
-    return None
+def _position(iterator: Any) -> object:
+    """Return something that changes as a file or another iterator that cannot travel is used."""
+    if isinstance(iterator, io.IOBase):
+        with contextlib.suppress(OSError, ValueError):
+            return iterator.tell() if iterator.readable() else 0
+        return None
+    if type(iterator) is GeneratorType:
+        frame = iterator.gi_frame
+        return frame and (frame.f_lasti, digests.digest([*frame.f_locals.values()]))
+    first = object.__basicsize__
+    return ctypes.string_at(id(iterator) + first, type(iterator).__basicsize__ - first)
 
 
 class Entry:
