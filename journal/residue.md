@@ -52,6 +52,7 @@ stay too, and so does `side_writes.py`: it serves results that the script has no
 | A repeat of the first run starts as that did | A worker keeps what a cached object loads lazily, and tells only its digest. The repeat then began from another value, and a real difference passed for noise: wrong in 3 of 10 loaded runs. |
 | To look at all of a holder's variables for each call costs little | A cached object or a memo's entry for each of 3,000 members took 44 s and 12 s, against 0.2 s. Digests are now sums over pieces, and a proven line's calls are judged by their own entries: 0.6 s and 0.7 s. |
 | Addresses are far above ordinary numbers | Debian's Python is linked at a fixed address, and its heap starts near 10^7. There a word counts only if it leads to either end of a block, or into a small one. |
+| Every library outside the system's folders is the user's model | A site's own HDF5, or a preloaded allocator, would have left state that cannot travel in every task, and the script's next use would have stopped the job. Only a library that the user loads is followed, with those beside it or the script. |
 | Every call leaves a ticket | One that dies for want of an allocation does not. Its crash is now withheld, and it runs once more. |
 | A done call can always run again | Its blobs were kept only as 256 MB of spares. They are now kept, up to 1 GiB, until it has retired. |
 

@@ -45,12 +45,12 @@ class Carried:
         if not compiled.LIBRARIES:
             self._began = time.monotonic()
             return
-        for library in () if self._is_marked else compiled.loaded():
+        for library in () if self._is_marked else compiled.followed():
             library.memory.mark()
         self._is_marked, self._descriptors = True, compiled.count_descriptors()
         for each in compiled.LIBRARIES:
             self._give(each)
-        for library in compiled.loaded():
+        for library in compiled.followed():
             pages = map(ctypes.c_size_t, (library.code.start, len(library.code) * heap.PAGE))
             _libc.madvise(*pages, mmap.MADV_DONTNEED)  # Its code comes back if it is run.
         self._began = time.monotonic()
@@ -58,8 +58,9 @@ class Carried:
     def after_task(self, code: bytes, has_caches: bool) -> tuple[set[str], State]:
         """Return the holders that the task has used, and their state."""
         seconds, self._began = time.monotonic() - self._began if self._began else 0.0, 0.0
-        self.ran = [library.name for library in compiled.loaded() if _has_run(library)]
-        used = [e for e in compiled.LIBRARIES if e.name in self.ran or self._is_named(e, code)]
+        self.ran = [library.name for library in compiled.followed() if _has_run(library)]
+        followed = (library for library in compiled.LIBRARIES if library.is_followed)
+        used = [each for each in followed if each.name in self.ran or self._is_named(each, code)]
         holders = set[str]().union(*(library.holders for library in used))
         given = {variable.holder for variable in self._start}
         changed = [each for each in compiled.LIBRARIES if each in used or each.holders & given]
@@ -67,7 +68,7 @@ class Carried:
         if not changed:
             return holders, {}
         look, descriptors = keepers.Look(changed), compiled.count_descriptors()
-        for library in filter(used.__contains__, compiled.loaded()):
+        for library in filter(used.__contains__, compiled.followed()):
             is_changed = any(variable.holder == library.name for variable in look.state)
             has_files = descriptors > (self._descriptors or library.descriptors)
             if (has_files and is_changed) or (has_files and library.has_units):
@@ -127,4 +128,4 @@ def _put_back(libraries: list[compiled.Library], look: keepers.Look) -> bool:
 
 
 def checksum() -> int:
-    return sum(library.checksum() for library in compiled.LIBRARIES)
+    return sum(library.checksum() for library in compiled.LIBRARIES if library.is_followed)

@@ -18,7 +18,7 @@ from typing import Any
 
 from tessel.ambient import elf, heap, loader, patches, runtimes, variables
 from tessel.ambient.memory import Change, Memory
-from tessel.values import after_import
+from tessel.values import after_import, origin
 from tessel.values.modules import is_user_file
 
 _STARTS_THREAD = re.compile("pthread_create|_M_start_thread")
@@ -33,6 +33,9 @@ class Library:
     def __init__(self, name: str, functions: set[str], parts: Iterable[runtimes.Part]) -> None:
         self.name = name
         self.functions = functions  #: The names by which Python code would use it.
+        #: Whether its state is residue. That of one that only came along, such as a site's HDF5,
+        #: is as much its own affair as an installed library's.
+        self.is_followed = True
         self.was_called = False  #: Before Tessel could see what that changed.
         self.parts = list(parts)
         self.holders = {name, *(part.name for part in self.parts)}  #: Of its residue.
@@ -60,8 +63,8 @@ class Loaded(Library):
     def __init__(self, path: str, entry: loader.Entry, module: ModuleType | None) -> None:
         file, base = elf.read(path), entry.base
         functions = file.exports if module is None else set(_names_in(module))
-        slots = [(name, base + slot) for name, slot in file.slots]
-        super().__init__(entry.name, functions, runtimes.used_by(path, dict(slots)))
+        self._path, self._slots = path, [(name, base + slot) for name, slot in file.slots]
+        super().__init__(entry.name, functions, runtimes.used_by(path, dict(self._slots)))
         self.is_users = _is_users(path)
         #: Whether its code runs only when it is asked for.
         self.is_inert = module is None or _is_f2pys(module)
@@ -72,8 +75,16 @@ class Loaded(Library):
         first = base + min((start for start, _ in file.code), default=0) & -heap.PAGE
         end = base + max(map(sum, file.code), default=0)
         self.code = range(first, end, heap.PAGE)  #: Its pages.
-        heap.follow(slots, path)
+        self.is_followed = False
         self.memory = Memory(file, base, ctypes.addressof(entry), is_module=module is not None)
+
+    def follow(self) -> None:
+        if not self.is_followed and self.name not in os.environ.get("LD_PRELOAD", ""):
+            self.is_followed = True
+            heap.follow(self._slots, self._path)
+
+    def is_beside(self, folder: str) -> bool:
+        return os.path.realpath(self._path).startswith(os.path.realpath(folder) + "/")
 
     def changes(self) -> Iterator[Change]:
         with heap.Heap() as blocks:
@@ -95,6 +106,10 @@ _sent: set[str | None] = set()
 def loaded() -> list[Loaded]:
     """Return those that have variables of their own."""
     return [library for library in LIBRARIES if isinstance(library, Loaded)]
+
+
+def followed() -> list[Loaded]:
+    return [library for library in loaded() if library.is_followed]
 
 
 def count_descriptors() -> int:
@@ -167,11 +182,21 @@ def _add(library: Library) -> None:
 
 def _add_new(modules: dict[Any, ModuleType], named: str = "") -> None:
     """Add those of the new libraries that are the user's, or that the user `named`."""
+    new = []
     for entry in loader.entries():
         if entry.path not in _seen and os.path.isfile(path := os.fsdecode(entry.path)):
             _seen.add(entry.path)
             if _is_users(path) or entry.name == os.path.basename(named):
-                _add(Loaded(path, entry, modules.get(path)))
+                library = Loaded(path, entry, modules.get(path))
+                folders = origin.directory, os.path.dirname(named) or origin.directory
+                if path in modules or any(map(library.is_beside, folders)):
+                    library.follow()
+                new.append(library)
+    for library in [*loaded(), *new]:
+        if library.name == os.path.basename(named):
+            library.follow()
+    for library in new:
+        _add(library)
 
 
 def _is_users(path: str) -> bool:

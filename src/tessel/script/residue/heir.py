@@ -92,9 +92,11 @@ class Heir:
         for library in compiled.LIBRARIES:
             is_writer = any(site.number in self._judge.writers.get(h, ()) for h in library.holders)
             if is_writer or library in named:
+                if isinstance(library, compiled.Loaded):
+                    library.follow()  # The script may have loaded it before Tessel.
                 self._copy(library).awaited = self._link.next_ticket
                 self._judge.expect(site.number)
-            elif self._copy(library).may_have_changed:
+            elif library.is_followed and self._copy(library).may_have_changed:
                 self._copy(library).may_have_changed = False
                 if self.is_changed(library):
                     self._judge.changed_before.setdefault(library.name, self._link.next_ticket)
@@ -113,7 +115,7 @@ class Heir:
     def is_within_reach(self, array: np.ndarray) -> bool:
         """Say whether a library could use an array without being given it, unseen by traps."""
         self._arm()
-        return any(self._copy(library).reaches(array) for library in compiled.loaded())
+        return any(self._copy(library).reaches(array) for library in compiled.followed())
 
     def after_sync(self) -> None:
         if self._judge.changes != self._offered and self._link.settled >= self._link.next_ticket:
@@ -190,7 +192,9 @@ class Heir:
 
     def _arm(self) -> None:
         for index, library in enumerate(() if self._is_closed else compiled.loaded()):
-            _tripwire.arm(index, library.code.start, len(library.code) * heap.PAGE, self._on_use)
+            if library.is_followed:
+                size = len(library.code) * heap.PAGE
+                _tripwire.arm(index, library.code.start, size, self._on_use)
 
     def _unarmed(self, function: Callable[..., Any]) -> Callable[..., Any]:
         @functools.wraps(function)
