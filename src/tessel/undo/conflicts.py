@@ -55,7 +55,9 @@ def _untracked(run: LoggedRun, records: list[Record]) -> list[str]:
     """Return the exempt paths that would otherwise go with a new folder."""
     new = {each.path for each in records if each.kind == Kind.NEW}
     exempt = filter(files.exists, map(run.relocate, run.noted(EXEMPT)))
-    return [path for path in exempt if files.is_within(path, new)]
+    # A file that was made while it was tracked goes back, since its making is repeated.
+    staying = (path for path in exempt if path not in new or files.is_folder(path))
+    return [path for path in staying if files.is_within(path, new)]
 
 
 def _others_temporaries(run: LoggedRun, records: list[Record], seal: Seal) -> list[str]:
