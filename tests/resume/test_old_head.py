@@ -45,6 +45,6 @@ def test_later_jobs_are_not_undone(tmp_path):
         assert run() == (3, "103")
         swap_head("latest", "backup")
         stop.unlink()
-        assert run() == (0, "104")
+        assert run() == (1, "103")
         swap_head("old", "latest")
-        assert run() == (1, "104")  # Its log has been committed.
+        assert run() == (0, "104")

@@ -44,6 +44,8 @@ def choose(job: Job, choice: Choice, expected: str | None) -> Index | None:
                 raise stale(index)
         if flag and not flag.token.startswith(index.id) and not index.is_finished:
             raise missing(flag.folder)
+        if expected and not (expected.startswith(index.id) or index.is_finished or choice.undo):
+            raise superseded()
     elif flag and not machines.is_same(flag.identity, job.identity):
         _check_copy(job, flag)
     elif flag or expected:
@@ -55,6 +57,14 @@ def missing(where: str) -> Refused:
     return Refused(
         f"a stopped run of this job may have changed files here, and its undo log in {where} is"
         f" missing or out of reach. Put that back, or run where it can be reached. {AS_THEY_ARE}"
+    )
+
+
+def superseded() -> Refused:
+    return Refused(
+        "the heads offer a job that has ended, and another of this command is unfinished here."
+        " Their records may be from a backup: put back their latest. To resume the later job"
+        " without its done tasks, add --undo"
     )
 
 

@@ -80,6 +80,8 @@ class Run:
             raise finding.missing(self.folder)
         if job == self._index.id and int(runs) > self._logged.entry.number:
             raise finding.stale(self._index)
+        if job != self._index.id and not self._insists:
+            raise finding.superseded()
 
     def note_edit(self) -> None:
         """An input that the observer has not seen differs from the last run's."""

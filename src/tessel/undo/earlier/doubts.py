@@ -27,10 +27,17 @@ def repeated(run: LoggedRun) -> set[str]:
         return set()
     doubts, records = Doubts(*saved), run.records()
     changed = changed_paths(records)
-    return {
-        each.path
+    rewritten = {each.other for each in records if each.kind == Kind.BLOCK}
+    found = [
+        (each.path, each.b, each.c)
         for each in records
-        if each.kind == Kind.LOOK and each.a in (Look.READ, Look.UPDATED) and each.b > 0
-        if doubts.since_ns <= each.c <= doubts.until_ns or files.is_within(each.path, doubts.paths)
-        if files.is_within(each.path, changed) and not files.is_within(each.path, doubts.kept)
+        if each.kind == Kind.LOOK and each.a in (Look.READ, Look.UPDATED)
+    ]
+    appended = (each for each in records if each.kind == Kind.SIZE and each.other not in rewritten)
+    found += [(each.path, each.a, each.b) for each in appended]
+    return {
+        path
+        for path, size, time_ns in found
+        if doubts.since_ns <= time_ns <= doubts.until_ns or files.is_within(path, doubts.paths)
+        if size > 0 and files.is_within(path, changed) and not files.is_within(path, doubts.kept)
     }
