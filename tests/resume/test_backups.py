@@ -69,6 +69,7 @@ def test_records_that_are_older_than_the_files_update_nothing_twice(restored, tm
     await_seals(work)
     subprocess.run(f"rm -r {restored}; tar xf backup.tar", shell=True, cwd=top, check=True)
     if restored == "home":
+        assert run() == (1, "104", True)  # Once, since done tasks have been forgotten.
         assert run() == (0, "106", False)
         return
     assert run() == run() == (1, "104", True)
