@@ -10,7 +10,7 @@ import time
 
 from tessel.ambient import compiled, heap, keepers
 from tessel.ambient.memory import is_there
-from tessel.values import caches
+from tessel.values import caches, origin
 from tessel.values.residue import State, Variable
 
 #: A new worker takes about this long.
@@ -45,8 +45,11 @@ class Carried:
         if not compiled.LIBRARIES:
             self._began = time.monotonic()
             return
-        for library in () if self._is_marked else compiled.followed():
-            library.memory.mark()
+        for library in () if self._is_marked else compiled.loaded():
+            if library.is_beside(origin.directory):  # That was not known as it loaded.
+                library.follow()
+            if library.is_followed:
+                library.memory.mark()
         self._is_marked, self._descriptors = True, compiled.count_descriptors()
         for each in compiled.LIBRARIES:
             self._give(each)
