@@ -108,9 +108,7 @@ def test_an_analysis_that_fails_is_told_to_keep(project):
     project.write(MEMBERS.format('"abc"'))
     project.stop()
     project.write('Path("plot").touch(); print(open("out/b").read())')
-    left = project.files()
-    assert "--keep" in project.run(status=1).stderr
-    assert project.files() == left
+    assert "FileNotFoundError" in project.refusal()
     assert project.run("--keep").stdout == "member b\n"
 
 
@@ -170,6 +168,34 @@ def test_kept_files_are_what_a_later_undo_goes_back_to(project):
     project.stop("--keep")
     project.run()
     assert project.read("rows") == "xx"
+
+
+def test_files_that_were_kept_only_to_be_read_still_go_back(project):
+    project.write(add := 'open("rows", "a").write("x")')
+    project.stop()
+    project.write('open("rows").read()')
+    project.stop("--keep")
+    project.write(add)
+    project.run()
+    assert project.read("rows") == "x"
+
+
+def test_a_file_that_was_set_aside_follows_its_folder(project):
+    (project / "run").mkdir()
+    project.write(
+        """
+        from tessel.undo import PLACEHOLDER, paused
+        if not run.is_resumed:
+            os.symlink(run.set_aside(os.path.abspath("run/a")) + PLACEHOLDER, "run/a")
+            with paused():
+                os.rename("run", "renamed")
+        """,
+        **{"run/a": "old"},
+    )
+    project.stop()
+    assert project.read("renamed/a") == "old"
+    project.run()
+    assert sorted(project.files()) == ["renamed", "renamed/a", "s.py"]
 
 
 def test_keep_asks_once_if_the_script_was_ahead_of_its_tasks(project):

@@ -280,3 +280,12 @@ def test_a_name_that_the_job_made_and_removed_is_free_for_others(project):
     project.stop()
     project.write(lock="mine")
     assert project.run().stdout == "True\n"
+
+
+def test_others_folders_in_a_temporary_folder_of_the_jobs_stay(project):
+    (shared := project.top / "tmp").mkdir()
+    shared.chmod(0o1777)
+    project.write(f"if not run.is_resumed: os.makedirs('{shared}/mpi/ours'); {PAUSE}")
+    stop_after(project, lambda: os.makedirs(shared / "mpi/theirs/session"))
+    project.run()
+    assert [path.name for path in sorted(shared.glob("mpi/**"))] == ["mpi", "theirs", "session"]

@@ -5,6 +5,7 @@ placeholders for the user to find, so its seal puts the files back.
 """
 
 import os
+import stat
 from contextlib import suppress
 
 from tessel.undo import files
@@ -41,4 +42,17 @@ def put_back(run: LoggedRun) -> set[str]:
             if is_placeholder(path) and files.is_folder(items[path]):
                 os.unlink(path)
             os.rename(items[path], path)
+    gone = (item for path, item in items.items() if not files.exists(path))
+    if strays := set(filter(files.exists, gone)):
+        _follow_renames(run.index.directory, strays)
     return set(waiting)
+
+
+def _follow_renames(directory: str, items: set[str]) -> None:
+    """A stranger has renamed their folders. With no record of this, an undo leaves them there."""
+    for path, status in files.walk(directory):
+        if stat.S_ISLNK(status.st_mode) and is_placeholder(path):
+            item = os.readlink(path).removesuffix(PLACEHOLDER)
+            if item in items:
+                with suppress(OSError):
+                    os.rename(item, path)

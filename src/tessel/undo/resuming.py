@@ -37,8 +37,22 @@ def complete_steps(index: Index, notify: Notify) -> None:
 def undo(index: Index, choice: Choice, notify: Notify) -> bool:
     """Undo the run that stands. Return whether an input of it has been edited."""
     complete_steps(index, notify)
-    if not (run := index.standing()):
-        return False
+    is_edited = _undo(run, choice, notify) if (run := index.standing()) else False
+    kept = [each for each in index.logged() if each.entry.state == State.KEPT]
+    if kept and not any(map(_has_changes, index.logged()[kept[-1].entry.number + 1 :])):
+        kept[-1].entry.state = State.STANDS  # Nothing was built on its files. They were only read.
+        return undo(index, choice, notify) or is_edited
+    if kept:
+        notify("the files are back as they were when --keep was last given")
+    return is_edited
+
+
+def _has_changes(run: LoggedRun) -> bool:
+    return any(record.kind in CHANGES for record in run.log.records())
+
+
+def _undo(run: LoggedRun, choice: Choice, notify: Notify) -> bool:
+    index = run.index
     if reason := room.explain(run):
         raise Refused(f"{reason}. {AS_THEY_ARE}")
     seal = sealed(run)
@@ -120,7 +134,8 @@ def sealed(run: LoggedRun) -> Seal:
 
 def _warn_of_circles(run: LoggedRun, seal: Seal, notify: Notify) -> None:
     """A script that goes on from its own files, and ends by itself, would only repeat itself."""
-    if not run.entry.number or looks.may_differ_from(last := run.index.logged()[-2]):
+    last = run.index.logged()[run.entry.number - 1]
+    if not run.entry.number or looks.may_differ_from(last):
         return
     earlier = seals.load(last) if last.entry.state == State.UNDONE else None
     if earlier and earlier.contents() == seal.contents() and looks.has_seen_own_paths(run):
@@ -139,7 +154,6 @@ def better_than(run: LoggedRun) -> LoggedRun | None:
     for each in reversed(run.index.logged()[: run.entry.number + 1]):
         if each.entry.state == State.KEPT:
             break
-        has_changes = any(record.kind in CHANGES for record in each.log.records())
-        if has_changes and not each.entry.is_withdrawn:
+        if _has_changes(each) and not each.entry.is_withdrawn:
             return each if each.entry.state == State.UNDONE else None
     return None

@@ -267,8 +267,8 @@ class Run:
             missed = looks.missed_work(self._logged, is_whole=False, error=error)
             if missed and not self._insists and (paths := looks.named_in(error, missed[1])):
                 self._withdraw(missed[0])
-                self._notify(_MISSED.format(named(paths)))
-                return
+                cause = error.strip().partition("\n")[0]
+                raise Refused(f"the script failed ({cause}): {_MISSED.format(named(paths))}")
             if missed:
                 self._notify(
                     f"this run looked for {named(missed[1])}, which an earlier run had made or"

@@ -111,7 +111,8 @@ def make(run: LoggedRun) -> Seal:
     seal.vacant = [e.path for e in records if e.kind == Kind.NEW and not files.exists(e.path)]
     for node, pairs in found.items():
         for path, status in pairs:
-            if stat.S_ISDIR(status.st_mode) or not (path in foreign or is_strangers(path, status)):
+            is_folder = stat.S_ISDIR(status.st_mode)  # Its time says nothing of who made it.
+            if path not in foreign and (is_folder or not is_strangers(path, status)):
                 is_hashed = status.st_size <= min(room, _LARGEST_HASHED)
                 room -= status.st_size * is_hashed
                 digest = _digest_of(path, status) if is_hashed else ""
