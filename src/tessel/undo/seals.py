@@ -106,7 +106,8 @@ def make(run: LoggedRun) -> Seal:
     found = {node: subjects(node) for node in model.nodes}
     paths = {path for pairs in found.values() for path, _ in pairs} | set(model.coming())
     is_known = not (has_lost_writes or run.is_copy)
-    foreign = set(observer.changed_by_others(run.folder, paths - restored) if is_known else ())
+    asked = sorted(paths - restored)  # Folders first: a question about a file makes its own known.
+    foreign = set(observer.changed_by_others(run.folder, asked) if is_known else ())
     seal.removed = [path for path in foreign if not files.exists(path)]
     seal.vacant = [e.path for e in records if e.kind == Kind.NEW and not files.exists(e.path)]
     for node, pairs in found.items():
