@@ -15,6 +15,7 @@ from tessel.undo.records import BEGUN, Kind, Record
 PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
 FOLDER = "aside"  #: The one folder in a store in which the observer tracks changes.
 LIST = "asides"  #: Of each path, and where its file went.
+FOLLOWED = "followed"  #: A list of the files that went back to a folder with a new name.
 
 
 def is_placeholder(path: str) -> bool:
@@ -44,15 +45,16 @@ def put_back(run: LoggedRun) -> set[str]:
             os.rename(items[path], path)
     gone = (item for path, item in items.items() if not files.exists(path))
     if strays := set(filter(files.exists, gone)):
-        _follow_renames(run.index.directory, strays)
+        _follow_renames(run, strays)
     return set(waiting)
 
 
-def _follow_renames(directory: str, items: set[str]) -> None:
+def _follow_renames(run: LoggedRun, items: set[str]) -> None:
     """A stranger has renamed their folders. With no record of this, an undo leaves them there."""
-    for path, status in files.walk(directory):
+    for path, status in files.walk(run.index.directory):
         if stat.S_ISLNK(status.st_mode) and is_placeholder(path):
             item = os.readlink(path).removesuffix(PLACEHOLDER)
             if item in items:
                 with suppress(OSError):
                     os.rename(item, path)
+                    run.note(FOLLOWED, item)

@@ -22,7 +22,8 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
     model = Rewound(records, kept, is_copy=run.is_copy)
     model.leave(set(seal.vacant))
     set_aside = {run.relocate(item): run.relocate(path) for path, item in run.noted(asides.LIST)}
-    purged = {item: item for item in model.vanished if item in set_aside}
+    followed = set(map(run.relocate, run.noted(asides.FOLLOWED)))
+    purged = {item: item for item in model.vanished - followed if item in set_aside}
     for path, image in (model.lost | purged).items():
         if files.is_within(path := set_aside.get(path, path), choice.kept_paths):
             continue
