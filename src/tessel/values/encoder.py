@@ -5,6 +5,7 @@ and the user's definitions go by key. One encoder walks all the values of a call
 objects and memory that they share stay shared.
 """
 
+import contextvars
 import datetime
 import decimal
 import enum
@@ -13,6 +14,7 @@ import marshal
 import pathlib
 import re
 import types
+import weakref
 from collections.abc import Callable, Iterable
 from types import CellType, FunctionType, ModuleType
 from typing import Any
@@ -29,6 +31,7 @@ from tessel.values import (
     patches,
     reducers,
     singletons,
+    wrapped,
 )
 from tessel.values._walker import Walker
 from tessel.values.catalog import Body, Namespace, catalog
@@ -49,6 +52,7 @@ CONSTANT_TYPES = (
 )
 METHOD_TYPES = (types.MethodType, types.BuiltinFunctionType, types.MethodWrapperType)
 _UNDER_CONSTRUCTION = -1
+_in_librarys_array = contextvars.ContextVar("in a library's array", default=False)
 # By name, since the recorder itself needs an encoder.
 _START_RECORDER: Node = nodes.APPLY, (nodes.IMPORTED, "tessel.values.recorder", "start"), []
 _all_strings = {str}.issuperset
@@ -178,6 +182,9 @@ class Encoder(Walker):
         exact = type(value) is np.ndarray
         if not exact and (name := singletons.find(value)):
             return nodes.IMPORTED, *name
+        if not exact and wrapped.is_column(value):
+            hooks.inspect_object(self, value)
+            return self._object(value, key, value.__reduce__())
         plain = value if exact else np.ndarray.view(value, np.ndarray)
         if plain.dtype.hasobject:
             return self._object(value, key)
@@ -189,7 +196,15 @@ class Encoder(Walker):
         if isinstance(value, np.memmap):
             names |= dict.fromkeys(["_mmap", "filename", "offset", "mode"])
         dtype, cls = self._dtype(plain.dtype), self.node(type(value))
-        return nodes.ARRAY, index, dtype, cls, self._attributes(names)
+        token = _in_librarys_array.set(not is_user_class(type(value)))
+        try:
+            return nodes.ARRAY, index, dtype, cls, self._attributes(names)
+        finally:
+            _in_librarys_array.reset(token)
+
+    def _weak(self, value: Any, key: int) -> Node:
+        """Leave out a column's tie to its table. A table ties its columns again as it is built."""
+        return None if _in_librarys_array.get() else self._library_instance(value, key)
 
     def _attributes(self, names: dict[str, Any]) -> tuple[tuple[str, ...], list[Node]]:
         keys = tuple(names)
@@ -370,6 +385,7 @@ _USUAL: dict[type, Handler] = {
     list: Encoder._list,
     dict: Encoder._dict,
     Slot: Encoder._slot,
+    weakref.ref: Encoder._weak,
     **dict.fromkeys([set, frozenset], Encoder._set),
     Apply: Encoder._apply,
     _Bare: Encoder._bare,

@@ -59,6 +59,11 @@ def reduce_quantity(quantity: Any) -> Any:
     return quantity.__reduce_ex__(4)
 
 
+def is_column(array: Any) -> bool:
+    """astropy's are tied to their table and their `info`, in ways that only they can rebuild."""
+    return type(array).__module__ == "astropy.table.column"
+
+
 def reduce_geometry(geometry: Any) -> Any:
     """Add the grid that it is snapped to. Snapping it anew would reorder its points."""
     reduction = geometry.__reduce_ex__(4)

@@ -7,7 +7,7 @@ from typing import Any
 
 from tessel.ambient.installed import packages, surveys, wholeness
 from tessel.script.gating import loader, sources
-from tessel.values import codec, compare, finalizers, reducers, tensors
+from tessel.values import codec, compare, finalizers, reducers, tensors, wrapped
 from tessel.values.errors import CannotTravel
 
 #: It gets all that a call carries, before that runs in the script. What it returns says, given the
@@ -30,7 +30,7 @@ def doubt_about(
     if tensors.is_tensor(value):
         return _doubt_about_tensor(value, is_written, has_passed)
     if is_written and _cannot_be_filled(value, is_whole_argument):
-        return Doubt(f"they write a {name}, which lies in compiled code. {_RETURN_IT}")
+        return Doubt(f"they write a {name}, which a sync cannot fill in place. {_RETURN_IT}")
     home = None if is_written else packages.held_objects().get(id(value))
     if home and not has_passed(_try_reading) and any(value is each for each in _imported_objects()):
         reason = f"they change {home}. To run them in parallel, make such an object in the task"
@@ -43,6 +43,8 @@ _RETURN_IT = "To run them in parallel, have each return a new one"
 
 def _cannot_be_filled(value: Any, is_whole_argument: bool) -> bool:
     """A part can be replaced, unless it has memory that something else may view."""
+    if wrapped.is_column(value):
+        return True
     if not wholeness.is_opaque(type(value)):
         return not reducers.is_transparent(type(value)) and _lends_a_part(value)
     try:
