@@ -78,6 +78,8 @@ anyway, and then needs its undo. So they go only if they take 1% of the disk, or
 - **That opening a file to add to it is a look.** Then an error log that stays empty after a fix would pass for missed work.
 - **That any status that repeats asks for `--keep`.** Scripts exit with 2 or 3 for other reasons, and callers test for that.
   Only 99 stops; any other gets a notice.
+- **That `--keep` should always be final.** An analysis of a stopped run needs it, and then the whole script updated twice. A
+  kept run now stands again if later runs changed nothing. If one did, the resume says how far back it has gone.
 
 ## What cannot be done
 

@@ -184,9 +184,9 @@ def test_a_file_that_was_set_aside_follows_its_folder(project):
     (project / "run").mkdir()
     project.write(
         """
-        from tessel.undo import PLACEHOLDER, paused
+        from tessel.undo import paused, placeholder_for
         if not run.is_resumed:
-            os.symlink(run.set_aside(os.path.abspath("run/a")) + PLACEHOLDER, "run/a")
+            os.symlink(placeholder_for(run.set_aside(os.path.abspath("run/a"))), "run/a")
             with paused():
                 os.rename("run", "renamed")
         """,

@@ -54,7 +54,7 @@ comes down and its stores go. If that is cut off, the next run completes it, and
 """
 
 from tessel.intercept.observer import paused
-from tessel.undo.asides import PLACEHOLDER, is_placeholder
+from tessel.undo.asides import PLACEHOLDER, is_placeholder, placeholder_for
 from tessel.undo.choices import Choice, Refused
 from tessel.undo.jobs import Job
 from tessel.undo.neighbours import updated_by
@@ -75,5 +75,6 @@ __all__ = [
     "is_placeholder",
     "is_running",
     "paused",
+    "placeholder_for",
     "updated_by",
 ]

@@ -18,6 +18,11 @@ LIST = "asides"  #: Of each path, and where its file went.
 FOLLOWED = "followed"  #: A list of the files that went back to a folder with a new name.
 
 
+def placeholder_for(item: str) -> str:
+    """Return its target. That leads past the file, so a reader is told that nothing is there."""
+    return f"{item}.absent{PLACEHOLDER}"
+
+
 def is_placeholder(path: str) -> bool:
     try:
         return os.readlink(path).endswith(PLACEHOLDER)
@@ -53,7 +58,7 @@ def _follow_renames(run: LoggedRun, items: set[str]) -> None:
     """A stranger has renamed their folders. With no record of this, an undo leaves them there."""
     for path, status in files.walk(run.index.directory):
         if stat.S_ISLNK(status.st_mode) and is_placeholder(path):
-            item = os.readlink(path).removesuffix(PLACEHOLDER)
+            item = os.readlink(path).removesuffix(placeholder_for(""))
             if item in items:
                 with suppress(OSError):
                     os.rename(item, path)

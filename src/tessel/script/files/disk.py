@@ -31,7 +31,7 @@ from tessel.script.files.siblings import Siblings
 from tessel.script.files.transaction import Transaction
 from tessel.script.files.updates import Base
 from tessel.script.link import JobStopped, Link
-from tessel.undo import PLACEHOLDER, is_placeholder
+from tessel.undo import is_placeholder, placeholder_for
 from tessel.values import tree
 
 _ASK_SECONDS = 1.0  # How old the heads' word may be, when the script changes a file by itself.
@@ -40,11 +40,6 @@ _SMALL_BYTES = 64 * 1024
 
 def _now() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)  # It runs on while the machine is suspended.
-
-
-def _placeholder_for(item: str) -> str:
-    """It leads past the file, so that a reader is told that nothing is there."""
-    return f"{item}.absent{PLACEHOLDER}"
 
 
 def _set_folder_mode(folder: str, mode: int, umask: int) -> None:
@@ -239,7 +234,7 @@ class Disk:
             except OSError:
                 return False
             try:
-                os.symlink(_placeholder_for(item), path)
+                os.symlink(placeholder_for(item), path)
             except OSError:
                 self._put_back(path)
                 return False
@@ -253,7 +248,7 @@ class Disk:
 
     def _is_as_set_aside(self, path: str, old: str) -> bool:
         """A program may have written the file as it was moved, or another job may have taken it."""
-        if not is_placeholder(path) or readlink(path) != _placeholder_for(old):
+        if not is_placeholder(path) or readlink(path) != placeholder_for(old):
             return False
         base = self._bases.get(path)
         return not base or (exists(old) and base.is_still("", old, lstat(old)))
