@@ -155,7 +155,7 @@ def test_an_input_that_the_user_deletes_stays_away(study):
     (study.work / "balance").unlink()
     assert "--keep" in study.run(lines, status=1).stderr
     study.run(lines, "--keep", "balance", "--quiet")
-    assert study.files() == {"m/restart": "0"}
+    assert (study.files(), study.saved()) == ({"m/restart": "0"}, ["balance=0"])
 
 
 @pytest.mark.parametrize("command", ["chmod -R g+w m", "touch m/*"])
@@ -226,7 +226,9 @@ def test_an_original_that_was_purged_from_the_store_stops_the_resume(size, study
     (store,) = stores_of(study.work)
     for item in [each for each in store.rglob("*") if each.lstat().st_ino == inode]:
         item.unlink()
-    assert "balance" in study.run('deposit("balance")', status=1).stderr
+    assert (
+        "balance, and its original is missing" in study.run('deposit("balance")', status=1).stderr
+    )
     assert study.files()["balance"] == "0" * size + "+"
 
 

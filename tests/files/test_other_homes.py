@@ -146,3 +146,17 @@ def test_a_job_that_finished_elsewhere_is_not_undone_by_the_next(stop, options, 
         study.run(ROWS, *options)
     assert (study.files()["rows"].split(), study.files()["balance"]) == (list("0101"), "0++++")
     assert not os.listxattr(study.work)
+
+
+def test_a_cluster_that_is_put_back_from_a_copy_may_use_an_epoch_again(tmp_path):
+    study = Study(EMBEDDED, tmp_path)
+    jobs, backup = study.home / "jobs", tmp_path / "backup"
+    study.fail('deposit("balance")')
+    shutil.copytree(jobs, backup, symlinks=True)
+    study.fail(lines := 'deposit("balance"); deposit("balance")')
+    shutil.rmtree(jobs)
+    backup.rename(jobs)
+    assert "backup" in study.run(lines, status=1).stderr
+    assert study.files()["balance"] == "0++"
+    study.run(lines)
+    assert study.files()["balance"] == "0++"

@@ -382,3 +382,12 @@ def test_another_task_builds_on_what_the_last_run_left(study):
     study.analyse('plot("m")' + FAIL, status=1)
     assert study.run('plot("m")').report["executed"] == 0
     assert (study.files(), study.saved()) == (AFTER_MODEL | {"m/plot": "a week"}, [])
+
+
+@pytest.mark.parametrize("home", ["home", "another"])
+def test_the_whole_script_can_follow_an_analysis_that_was_killed(home, study):
+    study.fail('model("m")')
+    study.home = study.home.with_name(home)
+    study.crash(ANALYSES["glob"])
+    study.run('model("m")')
+    assert (study.files(), study.saved()) == (AFTER_MODEL, [])

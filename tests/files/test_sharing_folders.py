@@ -185,17 +185,17 @@ def test_files_may_vanish_as_a_folder_is_read(tmp_path):
     assert [name for name, _, _ in Packed(str(tmp_path), Remover()).items] == ["", "/data"]
 
 
-def test_no_listing_shows_a_stash(tmp_path):
+def test_no_listing_shows_a_store(tmp_path):
     lines = """
 add("a.txt")
 barrier()
-print(list(Path("/dev/shm").glob(".tessel-" + "?" * 16)))
-print([name for name in os.listdir("/dev/shm") if name.startswith(".tessel-") and len(name) == 24])
+print(list(Path().glob(".tessel*")), list(Path("/dev/shm").glob(".tessel-undo-*")))
+print([name for top in (".", "/dev/shm") for name in os.listdir(top) if ".tessel-undo" in name])
 """
     with shared_folder() as folder:
         write_files(folder, {SCRIPT: PRELUDE + lines, "a.txt": "old"})
         outcome = EMBEDDED.run(folder, env={"TESSEL_HOME": str(tmp_path)})
-    assert outcome.stdout == "[]\n[]\n", str(outcome)
+    assert outcome.stdout == "[] []\n[]\n", str(outcome)
 
 
 def test_no_task_finds_a_draft_in_a_folder(cluster, work):

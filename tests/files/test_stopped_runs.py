@@ -251,3 +251,13 @@ def test_large_original_comes_from_its_store_or_is_asked_for(store, cluster, wor
     outcome = finish(cluster, work, env=empty, options=["--keep"] * (store == "lost"))
     assert (work / "large").read_text() == original + "1"
     assert outcome.report["executed"] == 0
+
+
+def test_a_paused_script_does_not_overwrite_its_successors_file(cluster, work):
+    lines = 'stall(); pause(); Path("state").write_text(os.environ["TESSEL_WHO"])'
+    with start_paused(cluster, work, lines, env={"TESSEL_WHO": "old"}) as old:
+        os.killpg(old.pid, signal.SIGSTOP)
+        finish(cluster, work, env={"TESSEL_WHO": "new"})
+        os.killpg(old.pid, signal.SIGCONT)
+        outcome = old.finish()
+    assert (outcome.status, outcome.files["state"][1]) == (-signal.SIGKILL, b"new"), str(outcome)

@@ -210,6 +210,17 @@ def test_a_row_that_it_had_marked_as_done_and_not_written_is_added(program, clus
     assert (work / "rows.txt").read_text() == "0\n1\n2\n"
 
 
+def test_a_fresh_run_does_not_silently_skip_that_row(cluster, tmp_path):
+    work = tmp_path / "work"
+    write_files(work, {"script.py": MARKED})
+    with cluster.runner.start(work, stdin="pause") as old:
+        old.wait_for((tmp_path / "paused").exists, "the pause")
+        fresh = cluster.runner.run(work, options=["--fresh"])
+        old.finish()
+    assert fresh.status == 1 and "a marker may lack its work" in fresh.stderr, str(fresh)
+    assert cluster.runner.run(work).files["rows.txt"][1] == b"0\n1\n2\n"
+
+
 CLOSING = """
     import os, sys, time
     from pathlib import Path

@@ -1,11 +1,12 @@
-"""A loss of power on the disk of the script's folder."""
+"""A loss of power, or of all room, on the disk of the script's folder."""
 
 import subprocess
 
 import pytest
 
+from tests.files.test_stopped_runs import finish, start_paused
 from tests.support.scripts import PYTHON, write_files
-from tests.support.stores import kill_with_watcher
+from tests.support.stores import await_seals, kill_with_watcher
 from tests.undo.test_disks import disk  # noqa: F401 (a fixture)
 
 SCRIPT = """
@@ -51,3 +52,27 @@ def test_a_published_folder_is_still_the_jobs_own_after_two_cuts(path, second_ru
     assert last.status == 0, str(last)
     assert printed == [last.stdout] * 2, last.stderr
     assert (work / path / "drawn").read_text() == last.stdout.strip()
+
+
+@pytest.mark.parametrize("flush", ["", 'os.fsync(os.open(".", 0))'])
+@pytest.mark.parametrize(("first", "text"), [("", "02"), ('append("state", "1")', "012")])
+def test_a_file_that_awaits_its_update_survives_a_cut(first, text, flush, disk, cluster):  # noqa: F811
+    """With a flush, its placeholder reaches the disk."""
+    lines = ['os.system("sync -f .")', first, 'barrier(); stall(); append("state", "2")', flush]
+    work = disk.top / "work"
+    with start_paused(cluster, work, "\n".join([*lines, "pause()"])) as running, disk.power_cut():
+        kill_with_watcher(running)
+    assert finish(cluster, work).files["state"][1] == text.encode()
+
+
+def test_it_comes_back_after_a_kill_on_a_full_disk(disk, cluster):  # noqa: F811
+    work = disk.top / "work"
+    with start_paused(cluster, work, 'stall(); append("state", "1"); pause()') as running:
+        assert not (work / "state").exists()
+        disk.fill()
+        running.kill()
+        running.wait()
+    await_seals(work)
+    assert (work / "state").read_text() == "0"
+    (disk.top / "filler").unlink()
+    assert finish(cluster, work).files["state"][1] == b"01"

@@ -254,6 +254,6 @@ def test_what_the_user_is_asked_to_fill_stays(asking, study):
 )
 def test_a_script_that_stops_once_by_a_file_goes_on_if_it_is_kept(stop, study):
     lines = 'sync([read(name) for name in glob.glob("bal*")])\n' + stop
-    for _ in range(2):
-        study.run(lines, status=1)
+    notices = [study.run(lines, status=1).stderr for _ in range(3)]
+    assert "--keep" in notices[-1]
     study.run(lines, "--keep")

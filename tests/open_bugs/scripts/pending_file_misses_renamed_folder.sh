@@ -1,0 +1,23 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: You rename a subfolder while a task is to update a file in it, and the run is killed: a dead link stays in the file's
+#: place. The next run puts the file under the folder's old name. Rename the folder back first.
+#: Shows: FAULT: the renamed folder has a dead link
+# control: the folder is renamed after the run's end.
+. "$(dirname "$0")/lib.bash"; up --nodes 2 --slots 1
+mkdir -p work/run; cd work; printf 100 > run/state
+cat > job.py <<P
+import pathlib, time, tessel
+@tessel.task
+def step(state: tessel.ReadWriteFile):
+    time.sleep(600)
+step("run/state")
+pathlib.Path(tessel.untracked("$D/called")).touch()
+P
+"$T" run job.py & script=$!
+await "$D/called"
+[ "$2" = control ] || mv run renamed
+kill -9 $script; wait $script
+"$T" discard job.py  # It returns once the run's files are settled.
+[ "$2" != control ] || mv run renamed
+[ -L renamed/state ] && got="a dead link" || got=$(cat renamed/state)
+[ "$got" = 100 ]; verdict $? "the renamed folder has $got; saved: $(find "$D/home" "$D/work" -name state -type f)"
