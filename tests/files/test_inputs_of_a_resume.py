@@ -226,9 +226,8 @@ def test_an_original_that_was_purged_from_the_store_stops_the_resume(size, study
     (store,) = stores_of(study.work)
     for item in [each for each in store.rglob("*") if each.lstat().st_ino == inode]:
         item.unlink()
-    assert (
-        "balance, and its original is missing" in study.run('deposit("balance")', status=1).stderr
-    )
+    refusal = study.run('deposit("balance")', status=1).stderr
+    assert "balance, and its original is missing" in refusal
     assert study.files()["balance"] == "0" * size + "+"
 
 

@@ -90,7 +90,8 @@ def test_a_loop_uses_each_input_once(count, options, study):
     os.system(f"sh ../tools/join {part} > new; cat new >> merged; rm {part}")\n"""
     study.fail(lines % 1)
     study.run(lines % count, *options)
-    assert (results(study), study.saved()) == ({"merged": "1\n2\n3\n", "new": "3\n"}, [])
+    assert results(study) == {"merged": "1\n2\n3\n", "new": "3\n"}
+    assert study.saved() == ([] if options else ["new=1\n"])
 
 
 def test_a_program_whose_input_is_still_whole_can_be_edited(study):
