@@ -1,9 +1,6 @@
-#: Hangs, crashes, stopped jobs and slowness
-#: You rename a subfolder while a task is to update a file in it, and the run is killed: a dead link stays in the file's
-#: place. The next run puts the file under the folder's old name. Rename the folder back first.
-#: Shows: FAULT: the renamed folder has a dead link
+# The user renames a subfolder while a task is to update a file in it, and the run is killed. Right: the file is back in it.
 # control: the folder is renamed after the run's end.
-. "$(dirname "$0")/lib.bash"; up --nodes 2 --slots 1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; up --nodes 2 --slots 1
 mkdir -p work/run; cd work; printf 100 > run/state
 cat > job.py <<P
 import pathlib, time, tessel

@@ -1,9 +1,6 @@
-#: Wrong answers
-#: A run with `--keep` makes the stopped run's changes final, even if it only reads them and then fails. The whole
-#: script then repeats their updates. Analyse a stopped run from a script with another name.
-#: Shows: FAULT: exit 0, state.txt is 115
+# A stopped job's script becomes an analysis, which reads its files and fails, and then whole again. Right: no update repeats.
 # The analysis is given --keep only if it asks for that. control: there is no analysis.
-. "$(dirname "$0")/lib.bash"; up --nodes 2 --slots 1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; up --nodes 2 --slots 1
 mkdir work; cd work; printf 100 > state.txt
 counter job.py; stopped "$T" run job.py
 if [ "$2" != control ]; then
