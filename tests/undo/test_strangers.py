@@ -2,7 +2,9 @@
 
 import os
 import signal
+import sqlite3
 import time
+from contextlib import closing
 
 import pytest
 
@@ -289,3 +291,26 @@ def test_others_folders_in_a_temporary_folder_of_the_jobs_stay(project):
     stop_after(project, lambda: os.makedirs(shared / "mpi/theirs/session"))
     project.run()
     assert [path.name for path in sorted(shared.glob("mpi/**"))] == ["mpi", "theirs", "session"]
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_rows_that_a_reader_has_moved_into_a_database_are_not_added_twice(project, is_read):
+    def query(text):
+        with closing(sqlite3.connect(project / "db")) as base:
+            return base.execute(text).fetchall()
+
+    query("pragma journal_mode = wal"), query("create table t (n)")
+    project.write(
+        """
+        import sqlite3
+        base = sqlite3.connect("db")
+        base.execute("insert into t values (1)"); base.commit(); stop()
+        """
+    )
+    project.stop()
+    if is_read:
+        query("select * from t")
+        assert "db-wal" in project.refusal()
+    else:
+        project.run()
+    assert query("select * from t") == [(1,)]

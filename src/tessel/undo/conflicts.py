@@ -5,11 +5,11 @@ import stat
 from os import stat_result
 
 from tessel.undo import applying, asides, files, plans, rows, seals, stores
-from tessel.undo.choices import Choice, Notify, Refused, named
+from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused, named
 from tessel.undo.jobs import EXEMPT, LoggedRun
 from tessel.undo.metadata import Metadata
 from tessel.undo.plans import Plan, Restyle
-from tessel.undo.records import Kind, Record
+from tessel.undo.records import Kind, Look, Record, changed_paths
 from tessel.undo.rewinding import Node, Rewound
 from tessel.undo.seals import Seal
 
@@ -39,6 +39,7 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
         for paths in (changed - set(doubtful), removed, doubtful)
     )
     if not choice.undo:
+        _refuse_absorbed(records, seal, choice)
         _ask(changed, {path for path in removed if not stores.is_inside(path)}, unsure)
     if gone := [path for path in model.vanished if not stores.is_inside(path)]:
         notify(f"{named(gone)} cannot come back, since it was removed after the job changed it")
@@ -93,6 +94,25 @@ def _keep_new_modes(plan: Plan, model: Rewound, seal: Seal) -> None:
             mode = style.old.mode & ~changed | status.st_mode & changed
             styles[node.then] = style._replace(old=style.old._replace(mode=mode))
     plan.restyles = list(styles.values())
+
+
+def _refuse_absorbed(records: list[Record], seal: Seal, choice: Choice) -> None:
+    """Any reader of a killed job's SQLite database moves its write-ahead log into it.
+
+    The job itself has not written those pages, so there is no before-image of them.
+    """
+    changed = changed_paths(records)
+    for look in (each for each in records if each.kind == Kind.LOOK and each.a == Look.UPDATED):
+        path, ahead = look.path, seal.paths.get(f"{look.path}-wal")
+        if not ahead or not ahead.size or path in changed or path in choice.kept_paths:
+            continue
+        status = files.status_of(path)
+        if status and (status.st_size, status.st_mtime_ns) != (look.b, look.c):
+            raise Refused(
+                f"{path} was opened after the job stopped, which has made the job's changes in"
+                f" {path}-wal a part of it. They cannot be undone. Put the original there and add"
+                f" --undo. {AS_THEY_ARE}"
+            )
 
 
 def _ask(changed: set[str], removed: set[str], unsure: set[str]) -> None:
