@@ -165,6 +165,8 @@ class Catchers:
             return not self._has_script() and threading.current_thread() is threading.main_thread()
         if outer is frame or (isinstance(guard, Clause) and guard.is_for_anything):
             return False
+        if frame.f_globals is vars(contextlib):  # A manager that is used as a decorator.
+            return False
         return self._is_outermost(outer) and blocks.is_last_statement(outer.f_code, outer.f_lasti)
 
     def _judge(self, frame: FrameType) -> bool | None:
