@@ -1,6 +1,6 @@
 #: Correct scripts that are refused
 #: A resume, if the script runs `git status` and you have since made a commit. Add `--keep .git/index`.
-#: Shows: (?s)\.git/index.*FAULT: exit 1
+#: Shows: (?s)FAULT: exit 1.*/index, and so has someone else
 # `git status` rewrites the index if a file's time has changed. 0.3.2 went on.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 command -v git >/dev/null || needs git

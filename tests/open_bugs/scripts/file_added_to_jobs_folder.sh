@@ -1,6 +1,6 @@
 #: Correct scripts that are refused
 #: A resume, if you have added a file to a folder that the job made. Add `--keep` and that file.
-#: Shows: (?s)data/input.*FAULT: exit 1
+#: Shows: (?s)FAULT: exit 1.*data/input, and so has someone else
 # The script makes a folder, and stops for want of an input there. The user supplies it. 0.3.2 went on.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w && cd w
