@@ -74,6 +74,19 @@ def test_a_run_is_undone_after_a_power_cut(disk, project, flush):
     assert project.run().stdout == began
 
 
+def test_a_power_cut_takes_nobody_elses_temporary_file(disk, project, tmp_path):
+    (shared := tmp_path / "tmp").mkdir()
+    shared.chmod(0o1777)
+    theirs = f"with undo.paused(): Path(f'{shared}/theirs{{os.getpid()}}').touch()"
+    project.write(f"from tessel import undo\nPath('{shared}/ours').touch()\n{theirs}\n")
+    subprocess.run(["sync", "-f", disk.top], check=True)
+    project.stop("--setup", NO_WATCHER)
+    with disk.power_cut():
+        pass
+    project.run()
+    assert len(list(shared.glob("theirs*"))) == 2
+
+
 @pytest.mark.parametrize("step", range(6, 60, 5))
 def test_an_undo_goes_on_after_a_power_cut(disk, project, step):
     prepare(project)

@@ -6,6 +6,7 @@ a stranger's whatever has changed since the watcher's last sign of life.
 
 import os
 import stat
+import tempfile
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field
 from os import lstat, stat_result
@@ -183,12 +184,21 @@ def _find_unlogged(run: LoggedRun, records: list[Record], seal: Seal) -> None:
     known |= {each.path for each in records if each.kind == Kind.LOOK and each.a == Look.READ}
     since = max(_last_beat(run) - _TICK_NS, run.entry.began_ns)
     for folder in {os.path.dirname(each.path) for each in records if each.kind == Kind.INSIDE}:
+        if _is_everyones(folder) and folder != run.index.directory:
+            continue
         for path in (f"{folder}/{name}" for name in files.names_in(folder)):
             if path in known or stores.is_inside(path) or not (status := files.status_of(path)):
                 continue
             birth = 0 if run.is_copy else machines.birth_of(path)
             if since <= (birth or status.st_mtime_ns) <= seal.ended_ns:
                 (seal.unlogged if birth else seal.doubtful).append(path)
+
+
+def _is_everyones(folder: str) -> bool:
+    """In a folder for temporary files, a name's age says nothing of who made it."""
+    status = files.status_of(folder)
+    is_sticky = bool(status and status.st_mode & stat.S_ISVTX)
+    return is_sticky or folder == os.path.realpath(tempfile.gettempdir())
 
 
 def _digest_of(path: str, status: stat_result) -> str:
