@@ -83,7 +83,7 @@ def test_a_power_cut_takes_nobody_elses_temporary_file(disk, project, tmp_path):
     project.stop("--setup", NO_WATCHER)
     with disk.power_cut():
         pass
-    project.run()
+    assert "theirs" not in project.run().stderr  # It would say that the file was moved.
     assert len(list(shared.glob("theirs*"))) == 2
 
 
