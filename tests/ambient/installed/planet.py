@@ -212,3 +212,11 @@ class _Gate:
 
 
 reporter, counter, gate = _Reporter(), _Counter(), _Gate()
+
+
+#: No import finds its class, as with mpmath's constants.
+pi = type("constant", (Law,), {})(3.14)
+
+
+def has_constant():
+    return type(_law) is type(pi)

@@ -24,6 +24,7 @@ from tessel.ambient.installed.steps import CALL, ENTER, Step
 from tessel.ambient.installed.streams import Stream
 from tessel.ambient.installed.surveys import Changes, Survey
 from tessel.script.ambient.installed import history
+from tessel.values.catalog import catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import find_import, is_user_class
 
@@ -229,7 +230,10 @@ class Watch:
         may_seed = int in map(type, call.values[:1]) or _seems_to_seed(call, changes)
         try:
             if not problem:
-                return step_of(self._given, CALL, is_sure=is_sure, may_seed=may_seed and is_sure)
+                step = step_of(self._given, CALL, is_sure=is_sure, may_seed=may_seed and is_sure)
+                if not _has_unnamed_class(step):
+                    return step
+                problem, is_sure = "gives it an object whose class no worker can import", True
         except CannotTravel:
             problem = "gives it a value that cannot be sent"
         if is_sure or effects.acts:  # Only then does it keep a file or a connection.
@@ -274,6 +278,12 @@ def enter_block(origin: Origin) -> Callable[[], history.Block | None]:
         return history.enter(step, counts=call.callee.is_block)
 
     return entered
+
+
+def _has_unnamed_class(step: Step) -> bool:
+    """A worker's library would not know a class that the script's has made as it ran."""
+    found = map(catalog.get, step.definitions)
+    return any(isinstance(each, type) and not is_user_class(each) for each in found)
 
 
 def step_of(call: Call, kind: str, **details: bool) -> Step:

@@ -1,0 +1,28 @@
+#: Wrong answers
+#: A job is killed with a DuckDB database open, and you then query that: the resume adds the job's rows again.
+#: Query a copy.
+#: Shows: FAULT: exit 0, rows 0 1 2 0 1 2 3;
+# The query's close moves the job's rows from the log into the database.
+. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+mkdir w && cd w
+query() { "$PYTHON" -c '
+import duckdb, sys
+with duckdb.connect("rows.db") as connection:
+    print(*(row[0] for row in connection.execute(sys.argv[1]).fetchall()))' "$1"; }
+query "create table t(a int)"
+cat > s.py <<P
+import duckdb, os, tessel
+@tessel.task
+def step(i):
+    return i
+with duckdb.connect("rows.db") as connection:
+    for i in range(4):
+        connection.execute("insert into t values(?)", [tessel.sync(step(i))])
+        if i == 2 and os.path.exists("$D/stop"):
+            os.kill(os.getpid(), 9)
+P
+touch "$D/stop"; timeout 120 "$T" run s.py; rm "$D/stop"
+[ "$(query "select a from t")" = "0 1 2" ] || broken "the first run did not get to its stop"
+timeout 120 "$T" run s.py 2> "$D/err"; status=$?; cat "$D/err"; rows=$(query "select a from t")
+[ "$status $rows" = "0 0 1 2 3" ] || { [ "$rows" = "0 1 2" ] && refused $status "$D/err"; }
+verdict $? "exit $status, rows $rows; line by line: 0 1 2 3"
