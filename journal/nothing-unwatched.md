@@ -55,3 +55,6 @@ The script's `utime` of a small file is always kept for earlier tasks, and a cha
 No test failed, but a new script did: a `multiprocessing.Manager` in a task. It asks its socket for its address, which was a private one. It also makes one
 folder for the life of its process, and a worker's next call may be an earlier one, for which that folder is missing. The library now gives the address that was
 asked for. A worker keeps such a folder on its node, with any socket in it. A lone temporary *file* that a library keeps is not covered.
+
+Keeping the folder then made a job run for ever. When a child process made it, it counted as one that had to be new, and the script found the worker's copy on
+the disk that they share. Each attempt chose another name, so no limit on tries was reached. Such a folder is now kept only if it has a socket, and then need not be new.

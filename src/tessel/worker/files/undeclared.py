@@ -165,7 +165,7 @@ class Undeclared:
         for path, shape in found.met.items():
             if shape is Shape.UNSTEADY and not untracked.is_untracked(path):
                 seen.setdefault(path, Read(name_of(path), UNSTEADY)).has_moved = True
-        self._kept.take(found.changes)
+        self._kept.take(found.changes, seen)
         uses.reads = [read for read in seen.values() if not self._kept.explains(read)]
         written = {change.path for change in found.changes}
         for path in self._view.table.paths_with(TRIED_LOCK):
