@@ -3,7 +3,7 @@
 import functools
 import re
 import sys
-from builtins import len  # noqa: UP029  The script may replace it, and its calls lead here.
+from builtins import len  # The script may replace it, and its calls lead here.
 from collections.abc import Iterable
 from types import FunctionType, ModuleType
 from typing import Any
