@@ -208,7 +208,8 @@ def test_an_equal_call_that_was_not_done_does_not_take_a_later_ones_result(job_o
     try:
         sync(first)
     except ValueError:
-        os.remove(FOLDER + "/fail")
+        if os.path.exists(FOLDER + "/fail"):
+            os.remove(FOLDER + "/fail")
         has_failed = True
     second = draw()
     print(sync(tag(second)) == sync(second))
@@ -217,6 +218,8 @@ def test_an_equal_call_that_was_not_done_does_not_take_a_later_ones_result(job_o
     """)
     (job.control / "fail").touch()
     assert job.run()[0].status == 1
+    again, ran = job.run()  # The caught failure stands once more, and is then given up.
+    assert (again.status, again.stdout) == (1, "True\n") and not ran, str(again)
     job.edit(SCRIPT, "    first =", EXTRA + "    first =")
     assert job.finish()[1] == {"extra": 1, "draw": 1}
 

@@ -144,8 +144,9 @@ def run_on_a_low_disk(job, home, commands):
 def test_nothing_is_given_up_if_that_would_leave_the_disks_as_low(tmp_path):
     job = Job(tmp_path, EMBEDDED, {SCRIPT: YEARS + COUNTED})
     run = f"{TESSEL} run {SCRIPT}; echo $?"
-    done = run_on_a_low_disk(job, tmp_path / "home", f"{run}; touch ../control/mended; {run}")
-    assert done.stdout == "3\n0\n", done.stderr
+    mend = "touch ../control/mended"  # The caught failures stand for one more run.
+    done = run_on_a_low_disk(job, tmp_path / "home", f"{run}; {mend}; {run}; {run}")
+    assert done.stdout == "3\n3\n0\n", done.stderr
     assert (job.control / "ran").read_text().split() == ["spin_up"] * 3
 
 
