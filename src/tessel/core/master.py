@@ -318,7 +318,8 @@ class Master:
         self.dispatcher.overdrafts.review(now)
         self._retiring.advance(now, is_short_of_space=self.dispatcher.space.tight)
         answered = self.deliveries.answer(now)
-        while self._measures and (total := self.dispatcher.space.capacity) is not None:
+        total = self.dispatcher.space.capacity
+        while self._measures and roster.trusts_ledger and total is not None:
             room = b"%d %d" % (self.dispatcher.space.least_capacity, total)
             self.outbox.tell(script.Values(self._measures[-1], 0, [room]))
             self.outbox.tell(script.Answer(self._measures.pop()))

@@ -307,12 +307,16 @@ class Link(Batch):
     def room(self) -> tuple[int, int]:
         """The bytes that the smallest node, and all, had for the job. Every run gets the same."""
         if (known := self.ready().notes.get(_ROOM_NOTE)) is None:
-            request = next(self._requests)
-            self._values[request] = [b""]
-            self._ask(wire.Measure(request), request)
-            self.note(_ROOM_NOTE, known := cast(bytes, self._values.pop(request)[0]))
+            self.note(_ROOM_NOTE, known := self.measure_nodes())
         least, total = map(int, known.split())
         return least, total
+
+    def measure_nodes(self) -> bytes:
+        """Wait until the nodes have had their say on the ledger, and return `room` as text."""
+        request = next(self._requests)
+        self._values[request] = [b""]
+        self._ask(wire.Measure(request), request)
+        return cast(bytes, self._values.pop(request)[0])
 
     def observe(self, message: Observe) -> None:
         """Tell the master's observer something."""

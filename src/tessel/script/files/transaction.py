@@ -79,12 +79,13 @@ def begin(
 
 
 def _check_length(job: undo.Job, link: Link) -> None:
-    """Stop once if the heads have lost entries. The nodes know that too, but none may be up."""
+    """Stop once if the heads have lost entries. The nodes know that too, unless they have too."""
     ready = link.ready()
     with suppress(OSError, ValueError), undo.paused():
         if folder := undo.folder_of(job):
             job_id, length = (file := Path(folder, _LENGTH)).read_text().split()
             if job_id == ready.job_id and int(length) > ready.length:
+                link.measure_nodes()  # One that remembers them stops this run, and every other.
                 file.unlink()
                 raise JobStopped(
                     "the heads have lost some of this job's records, as when those come from a"
