@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from tessel.intercept.preload import loaded
 from tessel.wire.locks import lock_if_supported
 
 
@@ -29,6 +30,8 @@ def temporary_folder() -> Iterator[Path]:
 
 
 def _sweep(parent: Path, prefix: str) -> None:
+    # A task may have started this script. What the thread lists and removes is none of that task's.
+    loaded().tessel_view_pause(1)
     for folder in parent.glob(prefix + "*"):
         with suppress(OSError), _locked(folder) as is_dead:  # Without locks, nobody can tell.
             if is_dead and folder.lstat().st_uid == os.getuid():
