@@ -33,7 +33,7 @@ class Old(IntEnum):
     REPLACED = 2  #: It used that, and then replaced it.
     ASSUMED = 3  #: It saw that one was there, which holds if the last writer did leave one.
     COVERED = 4  #: It wrote over its sight's size, which holds if the last writer left no more.
-    PERMISSIONS = 5  #: It left a file of this `mode`, which holds if the last writer did too.
+    PERMISSIONS = 5  #: It left a file of this `mode`. If not 0, that holds if the last writer did.
 
 
 class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

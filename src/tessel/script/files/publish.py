@@ -331,8 +331,13 @@ class Publisher:
                 # A try that fails has used up what was staged too.
                 stack.callback(self.staging.drop, [e.version for group, _ in placed for e in group])
                 for group, contents in placed:
-                    for each in group:
+                    needing = []
+                    for each, content in zip(group, contents, strict=True):
                         self._past.before_publishing(each.path, entries[each.path])
+                        if content.needs_folder or each.mode & LEAVES_FOLDER:
+                            needing.append(each.ticket)
+                    if needing:
+                        self._past.before_bringing(group[0].path, min(needing))
                     with disk.acting_for(max(each.ticket for each in group)):
                         self._put_group(group, layers[group[0].path], is_ahead=is_ahead)
                     # A resumed run takes the file for its first write there: see `Disk.offer_old`.

@@ -66,6 +66,8 @@ class Collector:
         self.dated: list[str] = []
         self.has_owners = False
         self.left: dict[str, tuple[int, int]] = {}  #: The mode and size of each of its outputs.
+        self.given: set[str] = set()  #: Outputs at which it found an older file, not a stand-in.
+        self.permitted: set[str] = set()  #: Those that get the permissions of a file on disk.
 
     def collect(
         self, call: Call, layout: Layout, appended: set[str], *, failed: bool, is_open: bool
@@ -73,7 +75,7 @@ class Collector:
         """Return what the task did wrong. `is_open` says that an output may yet change."""
         self._layout, self._appended, self._is_open = layout, appended, is_open
         self._folder_times: set[int] | None = None
-        self.left = {}
+        self.left, self.permitted = {}, set()
         written = [use for use in layout.uses if use.mode & WRITE]
         self._notes += [("moves", moves.end()) for moves in layout.moves]
         faults = [self._check(use) for use in layout.uses if use.is_checked]
@@ -187,8 +189,9 @@ class Collector:
                     os.unlink(path)
         elif (permissions := use.mode >> PERMISSIONS_SHIFT) and not use.mode & READ:
             with suppress(FileNotFoundError):  # Opening a file for writing keeps its permissions.
-                if os.lstat(path).st_mode == self._layout.usual_mode:
+                if os.lstat(path).st_mode == self._layout.usual_mode and use.real not in self.given:
                     os.chmod(path, permissions)
+                    self.permitted.add(use.real)
         catalog, is_appended, packed = use.catalog, use.real in self._appended, None
         folder = use.real.rpartition("/")[0]
         is_made = folder in self._layout.missing and os.path.isdir(self._root + folder)

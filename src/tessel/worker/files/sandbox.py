@@ -8,7 +8,7 @@ from pathlib import Path
 
 from tessel.values import errors, tree
 from tessel.values.codec import Encoding
-from tessel.values.sights import UNSTEADY
+from tessel.values.sights import MISSING, UNSTEADY
 from tessel.values.uses import Read, name_of
 from tessel.wire.work import Call
 from tessel.worker import rooting
@@ -242,6 +242,7 @@ class Sandbox:
             dated = self._table.entries() if state & HAS_DATES else ()
             self._collector.dated = [path for path, entry in dated if entry.flags & DATED]
             self._collector.has_owners = bool(state & HAS_OWNERS)
+            self._collector.given = {read.path for read in self._old_reads if read.sight != MISSING}
             is_open = bool(self._open_files.unfinished)
             faults += self._collector.collect(
                 call, layout, appended, failed=failed, is_open=is_open
@@ -257,8 +258,10 @@ class Sandbox:
             misled = stand_ins.misled(entries, sizes, rewritten, has_wants=has_wants, failed=failed)
             reads = [*self._old_reads, *misled]
             if layout and not self.undeclared.given.is_remade(call):
-                settled = {*self._table.paths_with(REPLACED), *(r.path for r in self._old_reads)}
+                replaced = set(self._table.paths_with(REPLACED))
+                settled = replaced.union(read.path for read in self._old_reads)
                 reads += stand_ins.inherited(sizes, self._collector.left, settled)
+                reads += stand_ins.unsure(replaced & self._collector.permitted)
             if state & OUT_OF_TURN:
                 reads.append(Read(name_of(next(locks, "")), UNSTEADY, is_lock=True))
             self.undeclared.add_reads(reads)

@@ -49,6 +49,14 @@ def inherited(
             yield Read(name_of(path), UNSTEADY, mode=mode, old=Old.PERMISSIONS)
 
 
+def unsure(paths: set[str]) -> list[Read]:
+    """Return a read with no mode, which is stale, for each replaced file with unusual permissions.
+
+    A new file has the usual ones, unless the task copied them, as `sed -i` does.
+    """
+    return [Read(name_of(path), UNSTEADY, old=Old.PERMISSIONS) for path in sorted(paths)]
+
+
 def misled(
     entries: dict[str, Entry],
     sizes: Mapping[str, int | None],

@@ -191,6 +191,8 @@ class Checker:
             has_raced = report.floor >= 0 and locks.may_have_changed(path, ticket)
             is_same = read.locks == locks.at(path, ticket) and (read.was_given or not has_raced)
             return None if is_same else Stale(path, False, Cause.HELD, [])
+        if read.old is Old.PERMISSIONS and not read.mode:
+            return Stale(path, False, Cause.OLD, [], old=read.old)
         if read.old is Old.PERMISSIONS:
             left = self._past.replaced(path, ticket)
             is_writable = left and left.mode & S_IWUSR

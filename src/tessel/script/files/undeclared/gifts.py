@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from stat import S_ISREG
 
-from tessel.script.files.history import NEEDS_REPLACED
+from tessel.script.files.history import NEEDS_REPLACED, Left
 from tessel.script.files.names import shown
 from tessel.script.files.undeclared.checks import Cause, Checker, Settled, Stale
 from tessel.script.files.undeclared.past import Held, Past
@@ -197,6 +197,10 @@ class Gifts:
             yield folder, self._past.stand_in(left)  # Its task need not run again for that.
             return
         held, paths = self._past.at(folder, ticket), {folder}
+        status = sights.status_of(held.place) if held.place and stale.old else None
+        if status and S_ISREG(status.st_mode) and stale.old is Old.PERMISSIONS:
+            yield folder, self._past.stand_in(Left(status.st_mode, status.st_size))
+            return
         if stale.old:
             is_at_hand = stale.old is Old.NEEDED or held.sight.size <= _MAX_GIVEN_BYTES
             is_at_hand &= held.sight.shape in _PLAIN

@@ -7,6 +7,8 @@ run ahead, so whatever it is about to change while tasks are unsettled is noted 
 import sys
 import time
 from collections import OrderedDict, deque
+from collections.abc import Iterable
+from dataclasses import dataclass
 from itertools import takewhile
 from stat import S_ISDIR
 from typing import NamedTuple
@@ -50,6 +52,14 @@ class Change(NamedTuple):
     is_sure: bool = True
     #: The next ticket when its thread began. Calls from then on may have been waiting for it.
     follows: int = sys.maxsize
+
+
+@dataclass
+class _Inside:
+    folder: str
+
+    def __contains__(self, path: object) -> bool:
+        return isinstance(path, str) and path.startswith(self.folder + "/")
 
 
 class Past:
@@ -141,6 +151,17 @@ class Past:
         if self._link.settled < entry.ticket != entry.first:
             self._add(path, Change(entry.ticket, Held(UNSTEADY, is_declared=True), ""))
 
+    def before_bringing(self, path: str, ticket: int) -> None:
+        """A task's output is about to reach the disk, and needs the folders above it."""
+        for folder in parents(path):
+            siblings = self._brought.get(above := folder.rpartition("/")[0], {})
+            if not exists(folder):  # Any earlier output that was to bring it is no file, or waits.
+                self._bring(above, folder, ticket)
+            elif folder not in siblings:
+                break
+            elif ticket < siblings[folder]:
+                self._bring(above, folder, ticket)
+
     def saw_folder_made(self, path: str) -> None:
         """A retiring task has made a folder, so it was there when the script came to make it."""
         self._brought.get(path.rpartition("/")[0], {}).pop(path, None)
@@ -172,7 +193,8 @@ class Past:
             return Held(FOLDER, is_declared=True)
         is_later = self._brought.get(path.rpartition("/")[0], {}).get(path, 0) > ticket
         if held.sight == FOLDER and is_later:
-            return Held(MISSING)
+            is_needed = self._was_needed(path, ticket)
+            return Held(FOLDER, is_declared=True) if is_needed else Held(MISSING)
         return held
 
     def _at(self, path: str, ticket: int) -> Held:
@@ -271,8 +293,11 @@ class Past:
             if not siblings:
                 brought.pop(above, None)
         for folder in takewhile(lambda each: not (each in below or exists(each)), parents(path)):
-            brought.setdefault(above := folder.rpartition("/")[0], {})[folder] = entry.ticket
-            self._bringing.append((entry.ticket, above, folder))
+            self._bring(folder.rpartition("/")[0], folder, entry.ticket)
+
+    def _bring(self, above: str, folder: str, ticket: int) -> None:
+        self._brought.setdefault(above, {})[folder] = ticket
+        self._bringing.append((ticket, above, folder))
 
     def _end_pending(self, path: str) -> None:
         ticket, settled = self._link.next_ticket, self._link.settled
@@ -306,7 +331,17 @@ class Past:
         if (entry := self._table.entries.get(path)) is None or entry.first >= ticket:
             return False
         versions = {entry.version, *dict(self._history.replaced_after(entry.first, [path]))}
-        for version in sorted(filter(ticket.__gt__, versions), reverse=True):
+        return self._last_needs_folder(filter(ticket.__gt__, versions))
+
+    def _was_needed(self, folder: str, ticket: int) -> bool:
+        """The same for all in a folder that has not reached the disk as it was then."""
+        if any(self._needed_folder(each, ticket) for each in self._table.inside(folder)):
+            return True
+        replaced = self._history.replaced_after(ticket, _Inside(folder))
+        return any(self._last_needs_folder([each]) for each, _ in replaced if each < ticket)
+
+    def _last_needs_folder(self, versions: Iterable[int]) -> bool:
+        for version in sorted(versions, reverse=True):
             (value,) = self._link.fetch([version], partial=True, early=True, most=_EMPTY_BYTES)
             if isinstance(value, bytes | memoryview):  # Or else its task failed.
                 return value == TOO_LARGE or Tree(value).needs_folder
