@@ -56,6 +56,18 @@ stay too, and so does `side_writes.py`: it serves results that the script has no
 | Every call leaves a ticket | One that dies for want of an allocation does not. Its crash is now withheld, and it runs once more. |
 | A done call can always run again | Its blobs were kept only as 256 MB of spares. They are now kept, up to 1 GiB, until it has retired. |
 
+## A cache that drops entries
+
+The first version kept a changed entry for ever, so an `lru_cache(2)` with three keys gave 6 where Python, having made the entry again,
+gives 3. A worker's own cache has had other calls and cannot tell. Tickets now name the keys that a call may have used, and the script
+keeps the order of use. A hit runs no Python, so that order is known only while each call looks up once. Otherwise, with more keys than
+room, changed entries count as unknown: memos pass their trials, and a call that builds on one stops the job. Refusing every change to a
+full cache would have stopped the memos too.
+
+Of 50 random scripts one was still wrong: trials that had left other entries alone vouched for a call that read a dropped one. With that
+evidence kept apart, 107 of 110 were right and 3 were refused. Two of those were refused again when run in the script, since another task
+then changed the script's own entry. The cost was not measured.
+
 ## What it costs
 
 400 tasks of 50 ms on 4 slots, as a share of ideal speed: 0.3.2, and then this, three times in turn. The machine was very busy (a

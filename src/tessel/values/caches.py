@@ -30,7 +30,7 @@ from tessel.values.catalog import catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, marshalled_list
-from tessel.values.residue import Variable
+from tessel.values.residue import Lookups, Variable
 
 if TYPE_CHECKING:
     from tessel.values.entries import Entry as Kept
@@ -94,8 +94,9 @@ class Watched:
         is_task = hasattr(self._function, "__tessel_function__")
         self._is_watched = can_watch and not is_task
         self._usual = self._fill if self._is_watched else self._function
+        self._may_print = code is not None and not _PRINTING.isdisjoint(summarize(code).words)
         #: Whether it may print, or has opened a file, which may change.
-        self._tells_all = code is not None and not _PRINTING.isdisjoint(summarize(code).words)
+        self._tells_all = self._may_print
         if inner is not None:
             _aim(inner, self._usual)
         cache.cache_clear = self._clear
@@ -212,6 +213,7 @@ class Copy(Watched):
 
     _spare: Any = None  # The checksum and bytes of the running task's spare entries.
     _opened: tuple[int, Any] = 0, None  # The last such checksum that was needed, and its cache.
+    _given_keys = 0  # How many of the script's entries it has started with.
 
     def __init__(self, cache: Any, inner: Any) -> None:
         super().__init__(cache, inner)
@@ -225,13 +227,29 @@ class Copy(Watched):
     def load(self, given: Any) -> None:
         Cache.cache_clear(self.cache)
         self.kept.clear()
-        self._spare = None
+        self._spare, self._given_keys = None, 0
         if type(given) is not list:  # There are none, or they cannot travel.
             return
         first, *others = given
         if others and type(others[-1]) is list:
             self._spare = others.pop()
         self._fill_with((*marshal.loads(first), *others))
+        self._given_keys = self.cache.cache_info().currsize
+
+    def lookups(self, before: Any) -> Lookups | None:
+        """Return those since `cache_info` was so, unless the cache keeps everything."""
+        hits, misses, limit, size = self.cache.cache_info()
+        if not limit:
+            return None
+        hits, misses = hits - before.hits, misses - before.misses
+        # The script's own hits are not seen, and `cache_clear` resets the counts.
+        is_counted = not self._given_keys and min(hits, misses) >= 0 and hits + misses > 0
+        keys = [*_parts(self.cache)[1]][-(hits + misses if is_counted else size) :]
+        typed = self.cache.cache_parameters()["typed"]
+        names = [_name_of(_arguments(key, typed)) or f"?{id(key)}" for key in keys]
+        is_exact = is_counted and hits + misses == 1 and not any(n[0] == "?" for n in names)
+        has_dropped = not is_exact and before.currsize + misses > limit
+        return Lookups(0 if has_dropped else limit, names, is_exact, self._may_print)
 
     def _fill(self, /, *args: Any, **kwargs: Any) -> Any:
         if self._spare is not None:
@@ -318,6 +336,11 @@ def empty_storage(definitions: list[Any]) -> list[dict[Any, Any]]:
 def load(cache: Any, entries: Any) -> None:
     """Give a worker's cache these entries and no others."""
     _known[id(cache)].load(entries)
+
+
+def lookups(cache: Any, before: Any) -> Lookups | None:
+    copy = _known.get(id(cache))
+    return copy.lookups(before) if type(copy) is Copy else None
 
 
 def are_reached() -> bool:

@@ -87,6 +87,15 @@ class Start(msgspec.Struct, array_like=True):
     is_own: bool = False  #: The script asked nothing, and the worker had this from earlier calls.
 
 
+class Lookups(msgspec.Struct, array_like=True):
+    """A call's, or the script's, in a cache that drops old entries."""
+
+    room: int  #: For entries. It is 0 if there are known to be more keys than the cache holds.
+    names: list[str]  #: Of the entries that it may have used.
+    is_exact: bool = False  #: Whether it has used just one.
+    may_print: bool = False  #: Whether making an entry may.
+
+
 class Left(msgspec.Struct, array_like=True):
     code: int  #: The digest of its task's.
     holders: list[str]  #: Those that it used.
@@ -97,6 +106,7 @@ class Left(msgspec.Struct, array_like=True):
     outputs: dict[str, int] | None
     #: The holders that could not take on their start.
     unfit: list[str]
+    lookups: dict[str, Lookups] = {}  #: By holder.
 
 
 encode = msgspec.msgpack.Encoder().encode

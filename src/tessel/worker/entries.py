@@ -12,7 +12,7 @@ from tessel.values import caches, errors, hooks
 from tessel.values.entries import Entry
 from tessel.values.nodes import ATOMS
 from tessel.values.parts import is_stream
-from tessel.values.residue import FRESH, OBJECT, State, Variable
+from tessel.values.residue import FRESH, OBJECT, Lookups, State, Variable
 from tessel.worker.files.footprint import How
 from tessel.worker.files.table import REMOVED, WRITTEN
 from tessel.worker.files.view import View
@@ -30,9 +30,8 @@ class Entries:
         self._properties: list[Entry] = []  # Of those objects.
         self._made: list[Entry] = []  # In caches, by the running task.
         self._followed: set[int] = set()  # The ids of their values, until the call has ended.
-        self._uses: dict[
-            Any, tuple[int, int]
-        ] = {}  # Of each cache that the task can reach, before it began.
+        self._uses: dict[Any, Any] = {}  # Of each cache that the task can reach, before it began.
+        self.lookups: dict[str, Lookups] = {}  #: The last task's, by holder.
         self._last: dict[Variable, int] = {}  # The digest that a task has last left.
         self._cleared: set[str] = set()  # Holders, by the running task.
         self._steady: set[Variable] = set()
@@ -66,14 +65,16 @@ class Entries:
         return start
 
     def count(self, reached: list[Any]) -> None:
-        self._uses = {cache: _count(cache) for cache in reached}
+        self._uses = {cache: cache.cache_info() for cache in reached}
 
     def after_task(self) -> tuple[set[str], State]:
         """Return the holders that the task has used, and their state."""
         properties, uses, self._properties, self._uses = self._properties, self._uses, [], {}
         self._fills, self._followed = 0, {id(entry.result) for entry in properties}
-        holders = {caches.holder_of(cache) for cache in uses if _count(cache) != uses[cache]}
-        holders &= {v.holder for v in self._start} | caches.holders()
+        used = {caches.holder_of(each): each for each in uses if each.cache_info() != uses[each]}
+        holders = used.keys() & ({v.holder for v in self._start} | caches.holders())
+        found = ((holder, caches.lookups(used[holder], uses[used[holder]])) for holder in holders)
+        self.lookups = {holder: lookups for holder, lookups in found if lookups}
         holders, self._cleared = holders | self._cleared, set()
         end, self._start = dict(self._start), {}
         # With no hit, a task has had only the entries that it made.
@@ -150,11 +151,6 @@ def _stamp(path: str) -> object:
     except OSError:
         return None
     return status.st_size, status.st_mtime_ns
-
-
-def _count(cache: Any) -> tuple[int, int]:
-    hits, misses, *_ = cache.cache_info()
-    return hits, misses
 
 
 def _problem(changed: Any) -> str:

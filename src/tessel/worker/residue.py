@@ -104,6 +104,7 @@ class Residue:
                     changes,
                     made,
                     unfit,
+                    self.entries.lookups,
                 )
             )
         self.forget()

@@ -16,7 +16,7 @@ from tessel.script.residue.judge import Judge
 from tessel.script.threads import is_own_thread
 from tessel.values import caches, hooks
 from tessel.values.entries import Entry
-from tessel.values.residue import Variable
+from tessel.values.residue import Lookups, Variable
 
 
 class Entries:
@@ -44,6 +44,10 @@ class Entries:
         if variable is None or is_own_thread():
             return compute()
         link, judge = self._link, self._judge
+        if isinstance(owner, caches.Watched) and (limit := owner.cache.cache_info().maxsize):
+            judge.filled.append(
+                (link.next_ticket, variable.holder, Lookups(limit, [variable.name]))
+            )
         if link.settled >= link.next_ticket:
             judge.catch_up(link.next_ticket)
         if (value := judge.state.get(variable)) is None:
@@ -56,5 +60,6 @@ class Entries:
         return entry.result
 
     def _forget(self, holder: str) -> None:
+        self._judge.filled.append((self._link.next_ticket, holder, None))
         if self._link.settled < self._link.next_ticket or holder in self._judge.writers:
             self._judge.overridden.append((self._link.next_ticket, lambda v: v.holder == holder))

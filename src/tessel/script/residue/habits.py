@@ -30,6 +30,8 @@ class Meeting:
     truth: Value
     start: Value
     end: Value
+    #: Whether it is an entry that the call has looked up. Leaving others alone proves nothing then.
+    is_looked_up: bool = False
 
     @property
     def is_written(self) -> bool:
@@ -39,10 +41,11 @@ class Meeting:
     def key(self) -> Key:
         """Calls that add to other items of an array prove nothing of one that adds to the same."""
         truth, start, end = self.truth.pieces, self.start.pieces, self.end.pieces
+        kind = Variable(self.variable.holder, "()") if self.is_looked_up else self.variable.kind
         if truth is None or start is None or end is None:
-            return self.variable.kind, self.is_written, _ANYWHERE * self.is_written
+            return kind, self.is_written, _ANYWHERE * self.is_written
         parts = pieces.overlapping(truth, start, end) - {SHAPE}
-        return self.variable.kind, self.is_written, (STATIC in parts) + 2 * bool(parts - {STATIC})
+        return kind, self.is_written, (STATIC in parts) + 2 * bool(parts - {STATIC})
 
 
 def unknown(last: Value) -> Value:

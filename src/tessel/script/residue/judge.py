@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -10,10 +10,11 @@ from tessel.script.link import JobStopped, Link
 from tessel.script.residue import habits
 from tessel.script.residue.habits import Habits, Meeting
 from tessel.script.residue.objects import Named, Names
+from tessel.script.residue.recency import Recency
 from tessel.script.residue.starts import Starts
 from tessel.script.sites import Site, Sites
 from tessel.values import residue
-from tessel.values.residue import FRESH, Left, Start, State, Value, Variable
+from tessel.values.residue import FRESH, Left, Lookups, Start, State, Value, Variable
 from tessel.wire.script import Distrust, Report, Suspect
 
 _NOTE = "residue."
@@ -54,6 +55,7 @@ class _Run:
         self.report, self.left = report, left
         self.start = {v: _filled(v, value, known) for v, value in left.start.state.items()}
         self.end = self.start | {v: _filled(v, value, known) for v, value in left.changes.items()}
+        self.looked_up = {Variable(h, n) for h, each in left.lookups.items() for n in each.names}
 
     @property
     def is_whole(self) -> bool:
@@ -61,8 +63,9 @@ class _Run:
         return _is_known(self.start) and _is_known(self.end)
 
     def meetings(self, truth: State) -> list[Meeting]:
+        start, end, used = self.start, self.end, self.looked_up
         return [
-            Meeting(v, truth.get(v, FRESH), self.start.get(v, FRESH), self.end.get(v, FRESH))
+            Meeting(v, truth.get(v, FRESH), start.get(v, FRESH), end.get(v, FRESH), v in used)
             for v in residue.differing(truth, self.start)
         ]
 
@@ -93,6 +96,10 @@ class Judge:
         self.changed_before: dict[str, int] = {}  #: The same, if it has changed it.
         #: What the script has set for itself, each with the next call's ticket and a test.
         self.overridden: deque[tuple[int, Callable[[Variable], bool]]] = deque()
+        #: The script's own fills of caches that drop entries, with that ticket and the holder.
+        #: None stands for its `cache_clear`.
+        self.filled: deque[tuple[int, str, Lookups | None]] = deque()
+        self._recency: dict[str, Recency] = defaultdict(Recency)  # By holder.
         self.unread: set[Variable] = set()  #: Trials have shown calls to overwrite these unread.
         self._samples: State = {}  # The last known value of each variable.
         self._lines: dict[tuple[int, int], _Line] = {}
@@ -110,6 +117,10 @@ class Judge:
         names = self.objects.names_in(report.ticket)
         left.start.state, left.changes = map(names.for_script, (left.start.state, left.changes))
         self.catch_up(report.ticket)
+        for holder, lookups in left.lookups.items():
+            lookups.names = [*map(names.own, lookups.names)]
+            if not lookups.is_exact:  # It may have dropped an entry before it used that.
+                self._drop_entries(holder, lookups)
         if left.changes and report.site not in self._distrusted:  # It may get a trial at any time.
             self._distrusted.add(report.site)
             self._link.tell(Distrust(report.site))
@@ -171,6 +182,23 @@ class Judge:
             is_set = self.overridden.popleft()[1]
             self.state = {v: value for v, value in self.state.items() if not is_set(v)}
             self.changes += 1
+        while self.filled and self.filled[0][0] <= ticket:
+            _, holder, lookups = self.filled.popleft()
+            if lookups is None:
+                self._recency.pop(holder, None)
+            else:
+                self._drop_entries(holder, lookups)
+
+    def _drop_entries(self, holder: str, lookups: Lookups) -> None:
+        recency = self._recency[holder]
+        dropped = {Variable(holder, name) for name in recency.note(lookups)}
+        for variable in filter(self.state.__contains__, dropped):
+            # A worker that still has the entry would not print again.
+            if recency.is_in_doubt or lookups.may_print:
+                self.state[variable] = habits.unknown(self.state[variable])
+            else:
+                del self.state[variable]
+            self.changes += 1
 
     def refusal(self, sites: list[Site], what: object, user: str = "") -> JobStopped:
         """Return an error that stops the job, whose next run then needs no state from workers."""
@@ -230,7 +258,8 @@ class Judge:
         holders = run.left.holders
         if not (run.is_whole and all(line.habits.ignores_other_entries(each) for each in holders)):
             return False
-        meetings = run.meetings({v: self.state[v] for v in run.end if v in self.state})
+        own = (*run.end, *run.looked_up)
+        meetings = run.meetings({v: self.state[v] for v in own if v in self.state})
         outcomes = {meeting.variable: line.habits.outcome(meeting) for meeting in meetings}
         if is_trusted := None not in outcomes.values():
             line.untried += 1
@@ -241,6 +270,9 @@ class Judge:
         truth = self._truth(run)
         state = self._sample(truth)
         is_exact = _can_travel(truth) and not residue.differing(state, truth)
+        for variable in run.start.keys() & truth.keys():
+            if variable.holder in run.left.lookups and truth[variable].pieces is None:
+                state.pop(variable, None)  # The cache may have dropped it.
         is_repeated = any(not truth[v].can_travel for v in run.left.changes.keys() & truth.keys())
         if is_repeated:  # It makes those for itself.
             state = {v: value for v, value in state.items() if v not in run.left.changes}
@@ -366,7 +398,7 @@ class Judge:
 
     def _retire(self, line: _Line, run: _Run, outcomes: dict[Variable, Value | None]) -> None:
         """`outcomes` are of the variables that the call did not find as they are line by line."""
-        changes = {v: run.end.get(v, FRESH) for v in run.left.changes}
+        changes, count = {v: run.end.get(v, FRESH) for v in run.left.changes}, self.changes
         changes |= {
             v: habits.unknown(self.state.get(v, FRESH)) if value is None else value
             for v, value in outcomes.items()
@@ -386,6 +418,12 @@ class Judge:
                 del self.state[variable]
             self.changes += 1
             self._samples |= {v: value for v, value in changes.items() if value.pieces is not None}
+        for holder, lookups in run.left.lookups.items():
+            self._drop_entries(holder, lookups)
+            if self._recency[holder].is_in_doubt:
+                doubtful = (v for v in changes if v.holder == holder and v in self.state)
+                self.state |= {v: habits.unknown(self.state[v]) for v in doubtful}
+        if self.changes != count:
             self._prime_ordered()
         if len(self._samples) > self._sweep_at:
             self.state, self._samples = map(
