@@ -68,6 +68,9 @@ Of 50 random scripts one was still wrong: trials that had left other entries alo
 evidence kept apart, 107 of 110 were right and 3 were refused. Two of those were refused again when run in the script, since another task
 then changed the script's own entry. The cost was not measured.
 
+A cached frame or dataset of over 1 MB was not watched, in 0.3.2 either. A copy to compare with would double a worker's memory, so it gets
+an outline. After each task that has a hit, that takes 4 to 6 ms for 80 MB of numbers, and 80 ms for a million strings (busy machine).
+
 ## What it costs
 
 400 tasks of 50 ms on 4 slots, as a share of ideal speed: 0.3.2, and then this, three times in turn. The machine was very busy (a

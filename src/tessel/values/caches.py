@@ -94,9 +94,9 @@ class Watched:
         is_task = hasattr(self._function, "__tessel_function__")
         self._is_watched = can_watch and not is_task
         self._usual = self._fill if self._is_watched else self._function
-        self._may_print = code is not None and not _PRINTING.isdisjoint(summarize(code).words)
+        self.may_print = code is not None and not _PRINTING.isdisjoint(summarize(code).words)
         #: Whether it may print, or has opened a file, which may change.
-        self._tells_all = self._may_print
+        self._tells_all = self.may_print
         if inner is not None:
             _aim(inner, self._usual)
         cache.cache_clear = self._clear
@@ -249,7 +249,7 @@ class Copy(Watched):
         names = [_name_of(_arguments(key, typed)) or f"?{id(key)}" for key in keys]
         is_exact = is_counted and hits + misses == 1 and not any(n[0] == "?" for n in names)
         has_dropped = not is_exact and before.currsize + misses > limit
-        return Lookups(0 if has_dropped else limit, names, is_exact, self._may_print)
+        return Lookups(0 if has_dropped else limit, names, is_exact, self.may_print)
 
     def _fill(self, /, *args: Any, **kwargs: Any) -> Any:
         if self._spare is not None:

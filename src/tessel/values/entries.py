@@ -30,21 +30,24 @@ _MOST_OTHERS, _MOST_OTHER_BYTES = 64, 2**20
 
 
 class _Others:
-    """An entry's objects that are not looked into, such as frames. Only small ones are watched."""
+    """An entry's objects that are not looked into, such as frames. Only small ones are copied."""
 
     def __init__(self, objects: list[Any]) -> None:
         self._copies: list[tuple[Any, Piece]] = []
+        self._outlines: list[tuple[Any, object]] = []  # Of the large ones.
         room = _MOST_OTHER_BYTES
         for each in objects[:_MOST_OTHERS]:
             with contextlib.suppress(Exception):  # A cache may keep anything.
                 if (size := sum(map(len, encoded := codec.encode([each])))) <= room:
                     self._copies.append((each, Piece(b"".join(encoded))))
                     room -= size
+                else:
+                    self._outlines.append((each, outlines.outline(each)))
         self._digests = [codec.fingerprint(each) for each, _ in self._copies]
         copied = {id(each) for each, _ in self._copies}
         rest = (each for each in objects[:_MOST_OTHERS] if id(each) not in copied)
         self._iterators = [(each, _position(each)) for each in rest if isinstance(each, Iterator)]
-        self.are_watched = bool(self._iterators or self._copies)
+        self.are_watched = bool(self._iterators or self._copies or self._outlines)
 
     def changed(self) -> Any:
         """Merely reading an object can change its encoding, so that only says where to look."""
@@ -54,6 +57,10 @@ class _Others:
             except CannotTravel:
                 continue  # It has opened its file, say.
             if last != self._digests[at] and difference(_decode(copy), each) is not None:
+                return each
+        for at, (each, old) in enumerate(self._outlines):
+            self._outlines[at] = each, (new := outlines.outline(each))
+            if not outlines.is_same(old, new, each):
                 return each
         return next((each for each, at in self._iterators if _position(each) != at), None)
 
@@ -76,6 +83,7 @@ class Entry:
         self.variable = variable  #: None if no other process would know it by its key.
         self.result = result
         self.value = FRESH  #: As of the last `look` or `give`.
+        self.told_by = -1  #: The ticket of the call that may have printed as it made it.
         self._made: Pieces = {}
         self._take_apart()
 

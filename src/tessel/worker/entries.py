@@ -36,6 +36,7 @@ class Entries:
         self._cleared: set[str] = set()  # Holders, by the running task.
         self._steady: set[Variable] = set()
         self._fills = self._first = 0
+        self.ticket = 0  #: The running call's.
         hooks.make_entry, hooks.name_of = self._make, self._name_of
         hooks.forget_entries = self._forget
         hooks.is_followed = lambda value: id(value) in self._followed
@@ -50,6 +51,9 @@ class Entries:
 
     def before_task(self, start: State | None) -> State:
         """Return what the task starts from, which is the worker's choice unless one is given."""
+        for entry in caches.kept_entries() if start is not None else ():
+            if entry.told_by >= self.ticket:  # That run was taken back, and its text with it.
+                caches.evict(entry)
         kept = caches.kept_entries()
         if start is None:
             start = {e.variable: e.value for e in kept if e.variable in self._steady and e.variable}
@@ -130,6 +134,7 @@ class Entries:
         if entry.can_change or entry.value != FRESH:
             if isinstance(owner, caches.Copy):
                 owner.keep(entry)
+                entry.told_by = self.ticket if owner.may_print else -1
                 self._made.append(entry)
             else:
                 self._properties.append(entry)

@@ -127,6 +127,7 @@ class Executor:
             for index, call in enumerate(calls):
                 if failed or self.is_spent or self._sandbox.must_stop or not may_start(index):
                     break
+                self._residue.entries.ticket = call.ticket
                 if body.starts or body.remade:
                     self._residue.begin(call, body, inputs)
                 try:
