@@ -69,6 +69,32 @@ def test_they_return_after_an_edit_of_an_input(project, members):
     assert names(project, "out") == list("abc")
 
 
+@pytest.mark.parametrize("test", ["os.path.exists", "os.path.lexists", "os.path.isfile"])
+@pytest.mark.parametrize("was_there", [True, False])
+def test_a_file_that_was_only_tested_for_is_an_input(project, test, was_there):
+    project.write(MEMBERS.format(f'"abc" if {test}("switch") == {was_there} else "z"'))
+    (project / "switch").touch() if was_there else None
+    project.stop()
+    (project / "switch").unlink() if was_there else (project / "switch").touch()
+    project.run()
+    assert names(project, "out") == [*"abcz"]
+
+
+def test_missed_work_is_named_though_no_edit_shows(project):
+    model = 'os.mkdir("out"); Path("out/a").touch()'
+    project.write(f"if not run.is_resumed: {model}\n{COUNT}")
+    project.stop()
+    assert f"looked for {project / 'out/a'}" in project.run().stderr
+    assert project.saved() == [("a", "")]
+
+
+def test_listing_parts_with_random_names_is_no_missed_work(project):
+    project.write(PARTS + 'print(len(os.listdir("set")))')
+    project.stop()
+    done = project.run()
+    assert done.stdout == "1\n" and "looked for" not in done.stderr
+
+
 def test_updates_that_an_edited_script_never_touches_return(project):
     script = """
         open("rows", "a").write("new"); Path("a").write_text("new")
@@ -178,6 +204,29 @@ def test_files_that_were_kept_only_to_be_read_still_go_back(project):
     project.write(add)
     project.run()
     assert project.read("rows") == "x"
+
+
+@pytest.mark.parametrize("edit", ["", "  # An edit."])
+def test_files_that_were_kept_for_a_plot_are_not_updated_twice(project, edit):
+    project.write(add := 'open("rows", "a").write("x")', rows="old")
+    project.stop()
+    project.write('Path("plot").write_text(open("rows").read())')
+    project.stop("--keep")
+    project.write(add + edit)
+    if edit:
+        assert "--undo" in project.run(status=REFUSED).stderr
+        assert project.read("rows") == "oldx"
+    project.run(*["--undo"] * bool(edit))
+    assert (project.read("rows"), project.read("plot")) == ("oldx", "oldx")
+
+
+def test_the_script_that_files_were_kept_for_starts_from_them_again(project):
+    project.write('open("rows", "a").write("x")')
+    project.stop()
+    project.write('open("rows", "a").write("y")')
+    project.stop("--keep")
+    project.run()
+    assert project.read("rows") == "xy"
 
 
 def test_a_file_that_was_set_aside_follows_its_folder(project):

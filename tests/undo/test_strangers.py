@@ -112,6 +112,14 @@ def test_a_file_added_to_the_jobs_folder_comes_back(project):
     assert [project.read(name) for name in ("tas", "out/plot")] == ["27", "mine"]
 
 
+def test_the_job_is_not_said_to_have_changed_a_file_that_you_added(project):
+    project.write('os.makedirs("data", exist_ok=True); stop(); print(open("data/in").read())')
+    project.stop()
+    project.write(**{"data/in": "3"})
+    assert f"has added {project / 'data/in'} to a folder" in project.refusal()
+    assert project.run("--keep-path", "data/in").stdout == "3\n"
+
+
 def test_a_kept_file_keeps_its_folder_and_nothing_else(project):
     project.write(
         """

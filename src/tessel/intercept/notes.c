@@ -162,6 +162,17 @@ void note_look(int at, const char *path, How how) {
     give_log_lock();
 }
 
+/* Only that something old is there. The job may take another way once it has gone. */
+void note_presence(int at, const char *path) {
+    Site site;
+    if (!path || !*path || is_ignored(path) || !take_log_lock())
+        return;
+    if (!is_plainly_exempt(path) && !find_site(&site, at, path, NO_FOLLOW) && site.is_tracked &&
+        site.self.stx_mode && !is_new(&site.self, LOG) && is_first(PRESENT, site.path, 0))
+        add_record(LOG, PRESENT, site.path, (Facts){0});
+    give_log_lock();
+}
+
 /* If a folder on the way is missing, that is what was seen. */
 void note_miss(int at, const char *path) {
     Site site;

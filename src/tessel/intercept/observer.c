@@ -8,7 +8,7 @@
 enum { FIRST_HOLD = 100 }; /* Above the descriptors that programs choose by number. */
 
 THREADS_OWN int log_pauses;
-static THREADS_OWN int own_looks; /* While Tessel itself looks, what is missing is not noted. */
+static THREADS_OWN int own_looks; /* While Tessel itself looks, what it asks about is not noted. */
 THREADS_OWN long childs_call; /* The recorded call that this thread's new programs belong to. */
 bool is_script;               /* Or a fork of it. */
 
@@ -41,6 +41,8 @@ static int before_path_call(Call *call, const PathCall *kind, const long with[6]
     case LOOKS_AT_LINK:
     case READS_LINK:
         note_look(at, path, kind->action == LOOKS && FOLLOWING(flags) == FOLLOW ? ASKS : ASKS_LINK);
+        if (!own_looks)
+            note_presence(at, path);
         return 0;
     case EXECUTES:
         note_look(at, path, READS);

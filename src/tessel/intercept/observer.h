@@ -74,6 +74,7 @@ enum {
     WROTE = 'w',     /* Whether it only appends, -, whether it is exempt. */
     STARTED = 'x',   /* A program. */
     UNSEEN = 'u',    /* The reason why the changes at a path, or by a program, are not known. */
+    PRESENT = 'e',   /* It was only asked about, and was there. */
     CONNECTED = 'c', /* Whether by a program, whether by a later thread; the program. */
 };
 
@@ -297,6 +298,7 @@ void expect_unseen_writes(int file, bool may_go_back);
 bool is_kernels(const char *path);
 bool spell_out(char *whole, int at, const char *path);
 void note_look(int at, const char *path, How how);
+void note_presence(int at, const char *path);
 void note_miss(int at, const char *path);
 void note_use(const Site *site, How how, bool only_appends);
 void note_write(int file);

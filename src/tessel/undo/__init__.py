@@ -47,7 +47,8 @@ The states of a run, in the index
     UNDONE   The files are as it found them, and what it left is in the store.
     REDOING  Its undo is partly reversed, as for `--keep`. The next run finishes that first.
     KEPT     The user chose to go on from its files, so a later undo goes back only to those. It
-             stands again if the runs after it have changed nothing.
+             stands again if the runs after it have changed nothing, or if it was kept for another
+             script than its own and the next one.
 
 A job is open until `Run.commit` marks it finished. Then its leftovers return or are saved, its flag
 comes down and its stores go. If that is cut off, the next run completes it, and says so.

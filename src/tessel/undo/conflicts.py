@@ -2,6 +2,7 @@
 
 import os
 import stat
+from dataclasses import replace
 from os import stat_result
 
 from tessel.undo import applying, asides, files, plans, rows, seals, stores
@@ -40,7 +41,12 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
     )
     if not choice.undo:
         _refuse_absorbed(records, seal, choice)
-        _ask(changed, {path for path in removed if not stores.is_inside(path)}, unsure)
+        added = changed - seal.paths.keys() - changed_paths(records)
+        added -= {node.now for node in model.nodes}  # The rest lie in folders that are to go.
+        if added and run.entry.kept_for:  # The user has since chosen to go on with those.
+            choice = replace(choice, kept_paths=[*choice.kept_paths, *added])
+            return plan_undo(run, seal, choice, notify)
+        _ask(changed - added, added, {e for e in removed if not stores.is_inside(e)}, unsure)
     if gone := [path for path in model.vanished if not stores.is_inside(path)]:
         notify(f"{named(gone)} cannot come back, since it was removed after the job changed it")
     for image in model.unused:
@@ -115,17 +121,20 @@ def _refuse_absorbed(records: list[Record], seal: Seal, choice: Choice) -> None:
             )
 
 
-def _ask(changed: set[str], removed: set[str], unsure: set[str]) -> None:
+def _ask(changed: set[str], added: set[str], removed: set[str], unsure: set[str]) -> None:
     if changed:
         cause = f"the stopped job changed {named(changed)}, and so has someone else"
+    elif added:
+        cause = f"someone else has added {named(added)} to a folder that the stopped job made"
     elif removed:
         cause = f"the stopped job changed {named(removed)}, and someone else has removed it"
     elif unsure:
         cause = f"{named(unsure)} changed as the last run's machine was lost, maybe not by that run"
     else:
         return
+    first = min(changed or added or removed or unsure)
     raise Refused(
-        f"{cause}. To start from it as it is now, add --keep {min(changed or removed or unsure)}."
+        f"{cause}. To start from it as it is now, add --keep {first}."
         " To start from what the job began with, add --undo, which saves what is there now"
     )
 

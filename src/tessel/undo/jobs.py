@@ -66,6 +66,7 @@ class Entry:
     has_other_variables: bool = False  #: That may be an edit, or another member's run.
     status: int | None = None  #: What the script itself exited with, if it did.
     is_withdrawn: bool = False  #: It undid itself as it ended, so `--keep` does not bring it back.
+    kept_for: str = ""  #: The `version` that was given `--keep`, to go on from its files.
     state: str = State.STANDS
     phase: int = 0  #: Of an undo or its reverse: how many are done.
 

@@ -25,7 +25,9 @@ def has_edited_input(run: LoggedRun, seal: Seal) -> bool:
                 return True
         elif not files.is_within(look.path, touched) and _differs(look, status):
             return True
-    return False
+    present = (each.path for each in records if each.kind == Kind.PRESENT)
+    gone = (path for path in present if not (files.exists(path) or stores.is_inside(path)))
+    return any(not files.is_within(path, touched) for path in gone)
 
 
 def _differs(look: Record, status: os.stat_result | None) -> bool:
@@ -92,17 +94,18 @@ def removed_by(run: LoggedRun) -> set[str]:
 
 
 def missed_work(
-    run: LoggedRun, *, is_whole: bool, error: str = ""
+    run: LoggedRun, *, is_whole: bool, error: str = "", is_edited: bool = True
 ) -> tuple[LoggedRun, list[str]] | None:
     """Find an undone run whose files an edited one has looked for, and has not made again.
 
     Of a run that was cut short, that is known only if it has made none of them, or if the text of
-    its `error` names one.
+    its `error` names one. Without `is_edited`, ask the same of a run in which no edit shows. That
+    must have made none of them, and nothing beside them that could stand in for them.
     """
     since = takewhile(lambda each: each.entry.state != State.KEPT, reversed(run.index.logged()))
     undone = [each for each in since if each.entry.number < run.entry.number]
     undone = [each for each in undone if not each.entry.is_withdrawn]
-    if not (undone := list(filter(may_differ_from, undone))):
+    if not (undone := [each for each in undone if may_differ_from(each) == is_edited]):
         return None
     uses = _Uses(run)
     for earlier in undone:
@@ -110,6 +113,8 @@ def missed_work(
         again = {path for path, item in paths.items() if uses.has_made(path, item)}
         listed = uses.listed - {each for path in again for each in files.upwards(path)}
         missed = [path for path in paths.keys() - again if _would_show(path, uses.seen, listed)]
+        if not is_edited:
+            missed = [path for path in missed if not again and not uses.has_made_beside(path)]
         if again and not is_whole:
             return (earlier, missed) if (missed := named_in(error, missed)) else None
         if missed:
@@ -137,6 +142,7 @@ class _Uses:
             elif each.kind == Kind.MOVED:
                 self._touched.update(self._names(each.other))
                 self._origins[each.other] = self._names(each.path)[-1]
+        self._changed_folders = set(map(os.path.dirname, self._touched))
 
     def has_made(self, path: str, leftover: str) -> bool:
         if path in self._read_empty and leftover and os.lstat(leftover).st_size:
@@ -151,6 +157,11 @@ class _Uses:
         # SQLite moves this into the database only as the script exits.
         ahead = files.status_of(f"{path}-wal") if f"{path}-wal" in self._touched else None
         return bool(ahead and ahead.st_size)
+
+    def has_made_beside(self, path: str) -> bool:
+        """Whether it has changed the nearest folder above a path, as by a name that is random."""
+        folder = next(filter(files.is_folder, files.upwards(os.path.dirname(path))), "/")
+        return folder in self._changed_folders
 
     def _names(self, path: str) -> list[str]:
         moved = next((each for each in files.upwards(path) if each in self._origins), None)

@@ -47,9 +47,9 @@ def begin(
     with observer.paused(), refusing(), _opened(job, choice, expected, notify) as index:
         is_edited = False
         if choice.keep:
-            resuming.keep(index, choice, notify)
+            resuming.keep(index, choice, notify, version)
         else:
-            is_edited = resuming.undo(index, choice, notify)
+            is_edited = resuming.undo(index, choice, notify, version)
         index.is_resumable = is_resumable
         logged = _add_run(index, version, os.path.realpath(script) if script else "")
         logged.entry.is_edited = is_edited

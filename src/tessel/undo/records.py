@@ -34,6 +34,7 @@ class Kind(StrEnum):
     FOREIGN = "f"  #: A stranger changed it, or removed it if `c`. `a` says that it is new.
     GONE = "g"  #: A new file lost the name.
     LOOK = "l"  #: It was seen in the way `a`, with the size `b` and the time `c`.
+    PRESENT = "e"  #: It is old, and was only asked about.
     CONNECT = "c"  #: The program `other` connected to this address. `a`: it is not the script.
     PROGRAM = "x"  #: This program was started.
     UNSEEN = "u"  #: This program ran unobserved.

@@ -17,7 +17,7 @@ from tessel.undo import (
 )
 from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused, named
 from tessel.undo.jobs import Index, LoggedRun, State
-from tessel.undo.records import CHANGES, IS_AHEAD, Head
+from tessel.undo.records import CHANGES, IS_AHEAD, Head, changed_paths
 from tessel.undo.saving import Saver
 from tessel.undo.seals import Seal
 
@@ -34,17 +34,45 @@ def complete_steps(index: Index, notify: Notify) -> None:
         saver.report(notify)
 
 
-def undo(index: Index, choice: Choice, notify: Notify) -> bool:
+def undo(index: Index, choice: Choice, notify: Notify, version: str) -> bool:
     """Undo the run that stands. Return whether an input of it has been edited."""
     complete_steps(index, notify)
+    released = _released(index, choice, version)
     is_edited = _undo(run, choice, notify) if (run := index.standing()) else False
-    kept = [each for each in index.logged() if each.entry.state == State.KEPT]
-    if kept and not any(map(_has_changes, index.logged()[kept[-1].entry.number + 1 :])):
-        kept[-1].entry.state = State.STANDS  # Nothing was built on its files. They were only read.
-        return undo(index, choice, notify) or is_edited
-    if kept:
+    for run in released:
+        run.entry.state = State.STANDS
+        is_edited |= _undo(run, choice, notify)
+    if any(each.state == State.KEPT for each in index.runs):
         notify("the files are back as they were when --keep was last given")
     return is_edited
+
+
+def _released(index: Index, choice: Choice, version: str) -> list[LoggedRun]:
+    """Return the kept runs that are to be undone after all, newest first.
+
+    Those are the ones whose files were only read, or were kept for another script, such as an
+    analysis. On top of them, the script that made them would repeat its updates.
+    """
+    runs, found = index.logged(), list[LoggedRun]()
+    for run in (each for each in reversed(runs) if each.entry.state == State.KEPT):
+        entry = run.entry
+        if any(map(_has_changes, runs[entry.number + 1 :])):
+            if entry.kept_for in (entry.version, version) or not files.exists(run.log.file):
+                break
+            if version != entry.version and not choice.undo:
+                break  # It may be the analysis, mended. `changed_again` will tell.
+        found.append(run)
+    return found
+
+
+def changed_again(run: LoggedRun) -> set[str]:
+    """Return the files that a run has changed on top of those kept for another script."""
+    paths = set[str]()
+    for kept in (each for each in reversed(run.index.logged()) if each.entry.state == State.KEPT):
+        if kept.entry.kept_for in (kept.entry.version, run.entry.version):
+            break
+        paths |= changed_paths(kept.records())
+    return set(filter(files.is_file, paths and paths & changed_paths(run.records())))
 
 
 def _has_changes(run: LoggedRun) -> bool:
@@ -68,7 +96,7 @@ def _undo(run: LoggedRun, choice: Choice, notify: Notify) -> bool:
     return is_edited or bool(choice.kept_paths)
 
 
-def keep(index: Index, choice: Choice, notify: Notify) -> None:
+def keep(index: Index, choice: Choice, notify: Notify, version: str = "") -> None:
     """Leave the files as the last run that did any work left them."""
     complete_steps(index, notify)
     if (run := index.standing()) is None:
@@ -85,7 +113,7 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
             run = earlier
     if run.log[IS_AHEAD] and choice.asks:
         _ask_if_uneven(run, choice)
-    run.entry.state = State.KEPT
+    run.entry.state, run.entry.kept_for = State.KEPT, version
 
 
 def _ask_if_uneven(run: LoggedRun, choice: Choice) -> None:

@@ -192,8 +192,16 @@ class Run:
             self._sum_up()
             if self._insists or room.explain(self._logged):
                 return
+            if again := resuming.changed_again(self._logged):
+                self._withdraw(None)
+                raise Refused(
+                    f"this run may have updated {named(again)} twice, so it is undone. A stopped"
+                    " run's change of that was kept for another script. To start from what the job"
+                    " began with, add --undo. To go on from the files as they are, add --keep"
+                )
             repeated = doubts.repeated(self._logged)
             if not ((missed := looks.missed_work(self._logged, is_whole=True)) or repeated):
+                self._warn_of_another_way()
                 return
             self._withdraw(missed and missed[0])
         if not missed:
@@ -276,6 +284,14 @@ class Run:
                 )
             if status is not None or error:
                 self._note_exit(status or 1, has_progressed)
+
+    def _warn_of_another_way(self) -> None:
+        if missed := looks.missed_work(self._logged, is_whole=True, is_edited=False):
+            self._notify(
+                f"this run looked for {named(missed[1])}, which the stopped run had made or"
+                " changed, and did not do that again, though no edit was seen. Its result is"
+                " without that work"
+            )
 
     def _withdraw(self, earlier: LoggedRun | None) -> None:
         with locked(self.folder):

@@ -1,6 +1,6 @@
 #: Correct scripts that are refused
 #: A resume, if you have added a file to a folder that the job made. Add `--keep` and that file.
-#: Shows: (?s)FAULT: exit 1.*data/input, and so has someone else
+#: Shows: (?s)FAULT: exit 1.*data/input to a folder that the stopped job made
 # The script makes a folder, and stops for want of an input there. The user supplies it. 0.3.2 went on.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w && cd w
