@@ -10,7 +10,7 @@ pytest.register_assert_rewrite("tests.support")
 
 from tests.support.clusters import running_cluster  # noqa: E402 (after the line above)
 
-_SHARED_CLUSTER = "shared-cluster"
+_SHARED = "shared-"  # How the folders of fixtures that outlast a module begin.
 
 # The same examples in every run, however busy the machine is.
 hypothesis.settings.load_profile("ci")
@@ -67,7 +67,7 @@ def folders_kept_only_after_a_failure(tmp_path_factory, request, private_environ
     older = set(base.iterdir())
     yield
     for folder in set(base.iterdir()) - older if request.session.testsfailed == failures else ():
-        if not folder.is_symlink() and not folder.name.startswith(_SHARED_CLUSTER):
+        if not folder.is_symlink() and not folder.name.startswith(_SHARED):
             _empty(folder)
 
 
@@ -80,5 +80,5 @@ def _empty(folder):
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory, private_environment):
     """Two nodes of two slots, shared by all tests of one pytest process. Do not harm it."""
-    with running_cluster(tmp_path_factory.mktemp(_SHARED_CLUSTER), nodes=2, slots=2) as running:
+    with running_cluster(tmp_path_factory.mktemp("shared-cluster"), nodes=2, slots=2) as running:
         yield running

@@ -30,7 +30,7 @@ def cases(*tables):
 @pytest.fixture(scope="session")
 def site(tmp_path_factory):
     """A folder in which two made-up libraries are installed."""
-    folder = tmp_path_factory.mktemp("installed") / "site-packages"
+    folder = tmp_path_factory.mktemp("shared-installed") / "site-packages"
     folder.mkdir()
     shutil.copy(HERE / "planet.py", folder)
     module = folder / f"dial{sysconfig.get_config_var('EXT_SUFFIX')}"

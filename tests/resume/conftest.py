@@ -12,4 +12,4 @@ def job(cluster, tmp_path):
 @pytest.fixture(scope="session")
 def earlier(request, tmp_path_factory):
     """The source of the release that a test is parametrized with."""
-    return build_release(request.param, tmp_path_factory.mktemp("release"))
+    return build_release(request.param, tmp_path_factory.mktemp("shared-release"))
