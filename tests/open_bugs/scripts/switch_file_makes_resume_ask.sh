@@ -1,8 +1,7 @@
-#: Wrong answers
-#: A script skips its models on a resume because a file that it only tests for has come or gone: its analysis
-#: finds none of their outputs, which are saved elsewhere, with a notice. Add `--keep`.
-#: Shows: FAULT: exit 0, found 0;
-# An edit of the script to the same end makes the resume ask. 0.3.2 kept the outputs.
+#: Correct scripts that are refused
+#: A resume that skips its models, because a file that the script tests for has come or gone, and analyses their
+#: outputs. Add `--keep`.
+#: Shows: (?s)--keep.*FAULT: exit 1, .* left: 0.txt 1.txt
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w && cd w && touch run-models
 cat > s.py <<P
@@ -19,5 +18,5 @@ print(len(glob.glob("*.txt")))
 P
 stopped "$T" run s.py; rm run-models
 found=$(timeout 120 "$T" run s.py 2> "$D/err"); status=$?; cat "$D/err"
-[ "$status $found" = "0 2" ] || { [ -e 1.txt ] && refused $status "$D/err"; }
-verdict $? "exit $status, found $found; line by line: 2"
+[ "$status $found" = "0 2" ]
+verdict $? "exit $status, found $found; line by line: 2. It left: $(echo *.txt)"
