@@ -47,12 +47,38 @@ class Node:
         return self.status is not None and self.status.st_ino == record.inode % 2**64
 
 
+class _Missing:
+    """The paths of files that are not on disk, by where each file was at this place in the log."""
+
+    def __init__(self) -> None:
+        self._paths: dict[str, set[str]] = defaultdict(set)
+        self._above: set[str] = set()  # Saves a search for most records.
+
+    def add(self, place: str, paths: Iterable[str]) -> None:
+        self._paths[place].update(paths)
+        self._above.update(files.upwards(place))
+
+    def take(self, top: str) -> dict[str, set[str]]:
+        if top not in self._above:
+            return {}
+        places = [place for place in self._paths if f"{place}/".startswith(f"{top}/")]
+        self._above.discard(top)
+        return {place: self._paths.pop(place) for place in places}
+
+    def move(self, source: str, target: str) -> None:
+        for place, paths in self.take(source).items():
+            self.add(target + place[len(source) :], paths)
+
+    def paths(self) -> set[str]:
+        return set[str]().union(*self._paths.values())
+
+
 class Rewound:
     def __init__(
         self, records: Sequence[Record], kept: Iterable[str] = (), *, is_copy: bool = False
     ) -> None:
         """`kept` are paths that stay as they are. In a copy, inodes mean nothing."""
-        self.vanished: set[str] = set()  #: Old files that a stranger has removed.
+        self._missing = _Missing()
         self.lost: dict[str, str] = {}  #: Before-images that are missing, by path.
         self.unused: list[str] = []  #: Those whose change never came about.
         self._root, self._kept, self._is_copy = Node("/"), set(kept), is_copy
@@ -69,6 +95,7 @@ class Rewound:
                 step(self, record)
         self._settle(self._root, "")
         self._sum_up()
+        self.vanished = self._missing.paths()  #: Old files that a stranger has removed.
         #: All that the undo has to do with.
         self.nodes = [node for node in self._touched if node.then or node.now]
 
@@ -94,6 +121,8 @@ class Rewound:
         return {folder.now for folder in folders if folder.now}
 
     def _new(self, record: Record) -> None:
+        """What came in with a new folder is the run's own, though the observer took it for old."""
+        self._missing.take(record.path)
         self._clear(record.path)
 
     def _old(self, record: Record) -> None:
@@ -122,15 +151,17 @@ class Rewound:
         else:  # A loss of power can undo a rename, and yet keep the record that it was made.
             is_back = source and source.has_inode(record) and not (record.a and target)
             was_made = record.state == DONE and not is_back
+        if was_made:
+            self._missing.move(record.other, record.path)
         if was_made and target:
             self._take(record.other)
             self._put(record.path, target)
         elif was_made and not record.a and record.state == DONE:
-            self.vanished.add(record.other)
+            self._missing.add(record.path, [record.other])
 
     def _size(self, record: Record) -> None:
         if not (node := self._find(record.path)) or not node.is_file:
-            self.vanished.add(record.path)
+            self._missing.add(record.path, [record.path])
             return
         if record.other in self._blocks and not files.exists(record.other):
             self.lost[record.path] = record.other
@@ -140,8 +171,10 @@ class Rewound:
     def _link(self, record: Record) -> None:
         """What was done through a new name is undone through the old one."""
         node, source = self._find(record.path), record.other and self._find(record.other)
-        if not source:  # It was that file's only name, so the run has made the file.
-            self.vanished.discard(record.path)
+        if source:  # Otherwise it was that file's only name, so the run has made the file.
+            self._missing.move(record.path, record.other)
+        else:
+            self._missing.take(record.path)
         if node and source and node.history:
             source.history += node.history
             node.history = []
