@@ -280,6 +280,27 @@ def test_a_file_added_while_the_job_runs_is_known_too(project):
     assert "out/plot" in project.refusal()
 
 
+BRING = """
+staged = Path(run.scratch(os.getcwd()), "staged")
+(staged / "inner").mkdir(parents=True)
+(staged / "1").write_text("one"); (staged / "inner/2").touch(); (staged / "link").symlink_to("1")
+os.rename(staged, "draft"); os.rename("draft", "out")
+"""
+
+
+def test_what_came_with_a_staged_folder_is_the_jobs_own(project):
+    project.write(BRING)
+    project.stop()
+    project.run()
+    assert (project.read("out/link"), project.saved()) == ("one", [])
+
+
+def test_a_file_added_to_a_staged_folder_is_still_known(project):
+    project.write(BRING + PAUSE)
+    stop_after(project, lambda: (project / "out/plot").write_text("mine"))
+    assert f"has added {project / 'out/plot'} to a folder" in project.refusal()
+
+
 def test_a_name_that_the_job_made_and_removed_is_free_for_others(project):
     project.write(
         """

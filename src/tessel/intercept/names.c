@@ -224,6 +224,16 @@ static bool is_same_device(const Site *one, const Site *other) {
            one->folder.stx_dev_minor == other->folder.stx_dev_minor;
 }
 
+/* What comes along in a folder from an untracked place must not pass for a stranger's addition. */
+static int meet_entry(const struct dirent64 *entry, void *folder) {
+    char path[PATH_MAX];
+    struct statx status;
+    if (snprintf(path, sizeof path, "%s/%s", (char *)folder, entry->d_name) < (int)sizeof path &&
+        !describe(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, &status) && !is_dots(entry->d_name))
+        inode_of(&status);
+    return 0;
+}
+
 int before_rename(Call *call, int at, const char *path, int to_at, const char *to_path, int flags) {
     Site from, to;
     int found = enter(call, &from, at, path, NO_FOLLOW);
@@ -245,6 +255,8 @@ int before_rename(Call *call, int at, const char *path, int to_at, const char *t
         keep_name(call, &to, false);
         call->at = to_at, call->path = to_path, call->is_birth = !from.is_tracked;
         call->inode = from.is_tracked ? inode_of(&from.self) : NULL;
+        if (call->is_birth && is_folder(&from))
+            each_entry(from.path, meet_entry, from.path);
     }
     if (from.is_tracked) {
         check_name(&from);
