@@ -27,7 +27,7 @@ Most scripts ran once, so a rare race would be missed. No node failed. Scripts t
 | The script and tasks fill one `joblib.Memory` in a temporary folder | Refused, as in any other folder | `shared_cache_in_temporary_folder` |
 | Between runs, the user runs `make`, edits settings that the script wrote, queries a database that it made, or turns the models off (4 scripts) | The resume asks | As designed |
 
-Of 88 older cases, 81 were right and 5 were refused, as on 0.3.2. Two that 0.3.2 gets right were wrong, both as in `switch_file_hides_outputs`.
+Of 88 older cases, 81 were right and 5 were refused, as on 0.3.2. Two that 0.3.2 gets right were wrong, both as in now `switch_file_makes_resume_ask`.
 
 ## Not right on 0.3.2 either
 
