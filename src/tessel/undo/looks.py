@@ -25,7 +25,9 @@ def has_edited_input(run: LoggedRun, seal: Seal) -> bool:
                 return True
         elif not files.is_within(look.path, touched) and _differs(look, status):
             return True
-    present = (each.path for each in records if each.kind == Kind.PRESENT)
+    # Elsewhere, a file that is only tested for is someone's lock or flag as often as an input.
+    tested = (each.path for each in records if each.kind == Kind.PRESENT)
+    present = (path for path in tested if files.is_within(path, {run.index.directory}))
     gone = (path for path in present if not (files.exists(path) or stores.is_inside(path)))
     return any(not files.is_within(path, touched) for path in gone)
 
