@@ -12,7 +12,7 @@ The durations of 4,116 tests on Python 3.11 summed to 10,500 s, and the part tha
 | Step | Result on 32 cores |
 | --- | --- |
 | All stages at once, with workers in proportion to their work | 21 minutes, on a machine that was about a third busy with other work |
-| The three other Pythons divide the tests of files, resumes and programs. Each still runs on two versions | With 650 more tests: 23 minutes at a load of 130, and 17 on a nearly idle machine |
+| The three other Pythons divide the tests of files, resumes and programs. Each still runs on two versions | With 650 more tests: 23 minutes at a load of 130, and 18 with little else running |
 | One xdist pool for all Pythons | Not built. xdist needs the same tests in each worker, and fixed shares end within a minute of each other |
 | Cores of their own for the cluster tests | Not built. Pinned, they would have less room for bursts than they have now |
 | Masters forked from a warm process | Not built. It is speed work in the product, which waits for the wrong answers |
