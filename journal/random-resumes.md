@@ -22,8 +22,11 @@ After an edit, a file that only the stopped run made may be back in place. That 
 | No stops, as a control | 100 | 100 | | | |
 | The old rules | 60 | 13 | 4 | 2 | 41 |
 | The transaction's first form | 140 | 122 | 1 | 3 | 14 |
+| With hard links mended | 120 | 118 | 2 | | |
+| The same, until the checkout was changed under the run | 359 | 357 | 2 | | |
+| `c0fc732` | 150 | 150 | | | |
 
-Five of those 14 were one bug: an old file that was changed through a second hard link was not undone. The refusal, and three later ones, took a file that the new run had
+Of the first form's 14, five were one bug: an old file that was changed through a second hard link was not undone. The refusal, and three later ones, took a file that the new run had
 made and then renamed for one that it had only looked for.
 
 ## Wrong guesses

@@ -82,6 +82,8 @@ def test_a_kill_at_the_end_leaves_a_job_that_resumes_or_refuses(moment, runner, 
         outcome = runner.run(work, env=env)
         assert outcome.files["balance"][1] == b"0++"
         assert "has finished" in outcome.stderr if is_committed else outcome.status == 0
+    if moment == "after":  # An embedded job is then still listed, so its originals must not go.
+        assert [path.read_text() for path in tmp_path.glob("home/rolled-back/**/balance")] == ["0"]
     assert runner.run(work, options=["--fresh"], env=env).files["balance"][1] == b"0++++"
     assert not stores_of(work)
 

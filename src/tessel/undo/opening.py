@@ -119,7 +119,7 @@ def _opened(job: Job, choice: Choice, expected: str | None, notify: Notify) -> I
                 _end_last_run(index, notify)
                 index = Index.load(folder)  # It may have finished instead.
             if index and not index.is_finished:
-                _settle_doubt(index, expected)
+                _settle_doubt(index, expected, notify)
             if index and (index.is_finished or choice.fresh):
                 _close(index, choice, notify)
             else:
@@ -155,7 +155,7 @@ def _end_last_run(index: Index, notify: Notify) -> None:
             survivors.end(run, notify)
 
 
-def _settle_doubt(index: Index, expected: str | None) -> None:
+def _settle_doubt(index: Index, expected: str | None, notify: Notify) -> None:
     """A run was cut off just before its commit. It has finished, unless its ledger is there."""
     if (has_updates := files.load(note := f"{index.folder}/{FINISHING}")) is None:
         return
@@ -164,6 +164,8 @@ def _settle_doubt(index: Index, expected: str | None) -> None:
         return files.sync_names([note])
     if has_updates:
         files.store(f"{index.folder}/{ENDING}.{index.id}.0", None)
+    # That it finished is only inferred, and its job may still be listed as one to resume.
+    leftovers.save_originals(index, notify)
     index.is_finished = True
     return index.save()
 
