@@ -1,4 +1,4 @@
-# A result that cannot be made again is lost with both of its disks (open)
+# A result that cannot be made again is lost with both of its disks (a limit)
 
 **Found by** a model-run review of the promises.
 

@@ -1,4 +1,4 @@
-#: Lost data
+#: Proven limits
 #: Both disks that hold a new result are lost. If its task is not repeatable, the job stops and needs `--fresh`.
 #: Shows: FAULT: exit 1, ''
 # A result that cannot be made again is done. Both disks that hold it are then lost, on a cluster of three nodes.
