@@ -27,21 +27,16 @@ typedef struct {
 
 static PyObject *NO_ITEMS, *NO_ENTRIES;
 static PyObject *ATOMS, *SEEN, *INPUT, *ATOM_TUPLE, *Ref;
-static PyObject *NUMPY_NAN, *MATH_NAN, *literals;
+static PyObject *NUMPY_NAN, *MATH_NAN;
 static PyObject *HANDLERS_NAME, *SUBSTITUTE_NAME, *REFUSE_CYCLE_NAME;
 
 static int is_container(PyObject *value) {
     return PyDict_CheckExact(value) || PyList_CheckExact(value) || PyTuple_CheckExact(value);
 }
 
-/* Say whether this is `numpy.nan` or `math.nan`, and must arrive as that very object. */
-static int is_named_nan(PyObject *value) {
-    return (value == NUMPY_NAN || value == MATH_NAN) &&
-           PyDict_GetItemString(PyModule_GetDict(literals), "keeps_nans") == Py_True;
-}
-
 static int is_atom(PyObject *value) {
-    if (is_named_nan(value)) {
+    /* These travel by name, since `is`, `in` and sets tell them from other NaNs. */
+    if (value == NUMPY_NAN || value == MATH_NAN) {
         return 0;
     }
     for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(ATOMS); at++) {
@@ -404,7 +399,6 @@ PyMODINIT_FUNC PyInit__walker(void) {
         !(ATOM_TUPLE = import_from("tessel.values.nodes", "ATOM_TUPLE")) ||
         !(Ref = import_from("tessel.values.marks", "Ref")) ||
         !(NUMPY_NAN = import_from("numpy", "nan")) || !(MATH_NAN = import_from("math", "nan")) ||
-        !(literals = PyImport_ImportModule("tessel.values.literals")) ||
         !(HANDLERS_NAME = PyUnicode_InternFromString("_handlers")) ||
         !(SUBSTITUTE_NAME = PyUnicode_InternFromString("_substitute")) ||
         !(REFUSE_CYCLE_NAME = PyUnicode_InternFromString("_refuse_cycle"))) {

@@ -249,7 +249,11 @@ def _is_constant(node: nodes.Node) -> bool:
     if type(node) is not tuple:
         return type(node) in ATOMS
     tag = node[0]
-    return tag in _CONSTANT_TAGS or (tag == nodes.TUPLE and all(map(_is_constant, node[1])))
+    return (
+        tag in _CONSTANT_TAGS
+        or node in nodes.NANS
+        or (tag == nodes.TUPLE and all(map(_is_constant, node[1])))
+    )
 
 
 def is_shared(data: Buffer) -> bool:

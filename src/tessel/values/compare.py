@@ -9,6 +9,7 @@ import collections
 import contextlib
 import functools
 import inspect
+import itertools
 import sys
 from collections.abc import Container, Iterable
 from types import CodeType, FunctionType, ModuleType
@@ -16,9 +17,9 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, codec, definitions, hooks, reducers
+from tessel.values import arrays, codec, definitions, hooks, reducers, unabridged
 from tessel.values.catalog import catalog
-from tessel.values.encoder import in_order
+from tessel.values.encoder import can_travel, in_order
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS
@@ -67,6 +68,8 @@ class _Comparison:
             return None if old.__name__ == new.__name__ else ""
         if isinstance(old, collections.defaultdict):
             return self._entries(dict(old), self._without_defaults(old, new))
+        if reducers.has_users_pickle(cls):
+            return self._unabridged(old, new)
         found = self._attributes(old, new) if reducers.is_plain(cls) else self._reduced(old, new)
         found = self._newly_set(old, new) if found is None else found
         return None if found is None or _library_finds_equal(old, new) else found
@@ -135,6 +138,24 @@ class _Comparison:
                 self._in_private = outer
                 if found is not None:
                     return f".{name}{found}"
+        return None
+
+    def _unabridged(self, old: Any, new: Any) -> str | None:
+        """What the user's pickle leaves out may be a cache, which a task may fill and no more."""
+        try:
+            if (found := self._reduced(old, new)) is not None:
+                return found
+        except CannotTravel:  # The class forbids pickles.
+            return self._parts(type(old), *(reducers.reduce_instance(e)[2] for e in (old, new)))
+        before, after = reducers.attributes(old), reducers.attributes(new)
+        for name, item in before.items():
+            if item is None or item is False or unabridged.is_local(item, can_travel):
+                continue
+            now = after.get(name, _ABSENT)
+            if isinstance(item, dict) and isinstance(now, dict):
+                item, now = dict(item), dict(itertools.islice(now.items(), len(item)))
+            if (found := self.values(item, now)) is not None:
+                return f".{name}{found}"
         return None
 
     def _reduced(self, old: Any, new: Any) -> str | None:

@@ -5,15 +5,14 @@ import importlib
 import marshal
 import sys
 from collections.abc import Callable
-from types import FunctionType, MethodType
 from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, finalizers, hooks, nodes, reducers
+from tessel.values import arrays, finalizers, gaps, hooks, nodes, reducers
 from tessel.values.catalog import catalog
-from tessel.values.encoder import METHOD_TYPES, ArrayTable, Encoder
-from tessel.values.errors import CannotTravel, TaskMisuse
+from tessel.values.encoder import METHOD_TYPES, ArrayTable, Encoder, can_travel
+from tessel.values.errors import TaskMisuse
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, Node
 
@@ -162,10 +161,8 @@ class Decoder:
         if hooks.in_worker or finalizers.is_sparing or self.targets.get(number, value) is not value:
             reducers.spare(value)
         before = None
-        withheld: dict[str, bytes | None] = {}
         if number in self.targets and value is not self.targets[number]:
             before = reducers.attributes(self.targets[number])
-            withheld = _withheld(self.targets[number], before)
             reducers.reset(_require_class(self.targets[number], type(value)), value)
             _keep_what_the_class_supplied(self.targets[number], type(value), before)
             value = self.targets[number]
@@ -181,9 +178,6 @@ class Decoder:
             _require_made_from(value, arguments)
         if before and is_user_class(type(value)):
             _restore_local_attributes(value, before)
-        if before and withheld and type(state) is dict:
-            kept = {n: before[n] for n, sent in withheld.items() if sent == _tree(state.get(n))}
-            reducers.set_attributes(value, reducers.attributes(value) | kept)
         return value
 
     def _apply(self, node: Node) -> Any:
@@ -226,44 +220,19 @@ def _require_made_from(value: Any, arguments: list[Any]) -> None:
         )
 
 
-def _withheld(value: Any, attributes: dict[str, Any]) -> dict[str, bytes | None]:
-    """Return the blanks that a class of the user's sends in place of attributes to keep.
-
-    Those are lists of callbacks, and whatever cannot be a cache that the task has reset.
-    """
-    cls = type(value)
-    if not is_user_class(cls) or reducers.is_transparent(cls) or hasattr(cls, "__setstate__"):
-        return {}
-    state = value.__getstate__()
-    return {
-        name: tree
-        for name, item in (state.items() if type(state) is dict else ())
-        if (tree := _tree(item)) and name in attributes and tree != _tree(attributes[name])
-        if _is_callbacks(attributes[name]) or hooks.is_left_alone(name)
-    }
-
-
-def _is_callbacks(item: Any) -> bool:
-    kinds = FunctionType, MethodType, functools.partial
-    return type(item) in (list, tuple) and bool(item) and all(type(f) in kinds for f in item)
-
-
-def _tree(item: Any) -> bytes | None:
-    """Encode an atom or an empty container."""
-    is_blank = type(item) in ATOMS or (type(item) in (list, dict, set, tuple) and not item)
-    return marshal.dumps(item, MARSHAL_VERSION) if is_blank else None
-
-
 def _restore_local_attributes(value: Any, before: dict[str, Any]) -> None:
-    """Put back what a class leaves out when it is pickled, unless it may be a stale cache."""
-    now = reducers.attributes(value)
-    for name in before.keys() - now.keys():
-        try:
-            Encoder().node(before[name])
-        except CannotTravel:
+    """Give an object that was filled in place what it had that could not travel."""
+    now, marks = reducers.attributes(value), gaps.of(value)
+    if reducers.has_users_pickle(type(value)):
+        names = [
+            name for name in before if name in marks and marks[name] == gaps.mark_of(before[name])
+        ]
+    else:
+        names = [name for name in before if name not in now and not can_travel(before[name])]
+    for name in names:
+        if now.get(name, gaps.ABSENT) is not before[name]:
             now[name] = before[name]
-        if not reducers.is_transparent(type(value)) and hooks.is_left_alone(name):
-            now[name] = before[name]
+            gaps.close(value, name)
     reducers.set_attributes(value, now)
 
 

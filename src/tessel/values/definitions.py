@@ -24,6 +24,7 @@ from tessel.values import caches, hooks, reducers
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.finalizers import Finalizer
+from tessel.values.gaps import Watch
 from tessel.values.marks import Apply
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import MARSHAL_VERSION
@@ -101,7 +102,8 @@ def place_names(definition: Any) -> list[str]:
             definition.__annotations__  # noqa: B018
     names = [
         name
-        for name, value in table(definition).items()
+        for name, held in table(definition).items()
+        if (value := held.under.get(name, ABSENT) if type(held) is Watch else held) is not ABSENT
         if name not in _NOT_PLACES and type(value).__name__ not in ("member_descriptor", "CField")
         if name != "__annotations_cache__" or value
     ]
@@ -137,6 +139,7 @@ def read(owner: Any, name: str) -> Any:
         return owner.names.get(name, ABSENT)
     if not is_field(owner, name):
         value = table(owner).get(name, ABSENT)
+        value = value.under.get(name, ABSENT) if type(value) is Watch else value
         return value.function if type(value) is Finalizer else value
     try:
         return getattr(owner, name)
@@ -153,6 +156,9 @@ def write(owner: Any, name: str, value: Any) -> None:
     if type(owner) is caches.Cache:
         caches.load(owner, value)
     if isinstance(owner, type):
+        if type(watch := vars(owner).get(name)) is Watch:
+            watch.under = {} if value is ABSENT else {name: value}
+            return
         # A metaclass written in Python may refuse, as Enum's does; one in C must be used.
         base: Any = next(c for c in type.mro(type(owner)) if _is_compiled(c, "__setattr__"))
         assign, remove = base.__setattr__, base.__delattr__

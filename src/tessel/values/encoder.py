@@ -31,12 +31,13 @@ from tessel.values import (
     patches,
     reducers,
     singletons,
+    unabridged,
     wrapped,
 )
 from tessel.values._walker import Walker
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
-from tessel.values.marks import Apply, Blank, Recorder, Slot
+from tessel.values.marks import Apply, Blank, Recorder, Ref, Slot
 from tessel.values.modules import find_import, is_user_class, is_user_module
 from tessel.values.nodes import ATOMS, Node
 
@@ -168,7 +169,7 @@ class Encoder(Walker):
         return tag, self.each(in_order(value), lambda _: "{...}")
 
     def _nan(self, value: float, key: int) -> Node:
-        return nodes.IMPORTED, "numpy" if value is np.nan else "math", "nan"
+        return nodes.NANS[value is np.nan]
 
     def _scalar(self, value: np.generic, key: int) -> Node:
         return nodes.SCALAR, value.dtype.char, value.item()
@@ -216,6 +217,13 @@ class Encoder(Walker):
             return self._object(value, key)
         self.number(value, key)
         return nodes.INSTANCE, self.node(type(value)), self._attributes(names)
+
+    def _unabridged(self, value: Any, key: int) -> Node:
+        def is_known(part: Any) -> bool:
+            return part is value or id(part) in self.numbers
+
+        reduction = unabridged.reduce(value, lambda item: can_travel(item, is_known))
+        return self._object(value, key, reduction)
 
     def _library_instance(self, value: Any, key: int) -> Node:
         if name := singletons.find(value):
@@ -322,6 +330,20 @@ class Encoder(Walker):
         return self._object(value, key, (maker, arguments, places, None, None, definitions.fill))
 
 
+def can_travel(value: Any, is_known: Callable[[Any], bool] = lambda part: False) -> bool:
+    """Try to encode a value, but for the parts that are known to travel, or see to that later."""
+
+    def refer(part: Any) -> Ref | None:
+        is_safe = is_known(part) or hooks.is_pending(part) or reducers.has_users_pickle(type(part))
+        return Ref(0) if is_safe else None
+
+    try:
+        Encoder(refer).node(value)
+    except (CannotTravel, RecursionError):
+        return False
+    return True
+
+
 def in_order(items: Iterable[Any]) -> list[Any]:
     """Sort a set's items by their contents, and never by their addresses or hashes."""
     items = list(items)
@@ -407,6 +429,8 @@ def _choose_handler(cls: type) -> Handler:
         return Encoder._member
     if issubclass(cls, CONSTANT_TYPES):
         return Encoder._constant
+    if reducers.has_users_pickle(cls):
+        return Encoder._unabridged
     if is_user_class(cls):
         return Encoder._user_instance if reducers.is_plain(cls) else Encoder._object
     return Encoder._library_instance

@@ -9,7 +9,6 @@ only if it *is* a constant or a global, which the worker sees, and says in the r
 
 import ast
 import marshal
-import re
 import sys
 from collections.abc import Iterator
 from types import CodeType
@@ -22,25 +21,6 @@ _known: dict[str, str] = {}
 _tuples: dict[bytes, Any] = {}  # The originals.
 _constants: dict[int, Any] = {}  # In a worker, by id.
 is_pickling = False  #: Whether the script does so.
-#: Whether `numpy.nan` and `math.nan` travel by name, since `is`, `in` and sets tell them from other
-#: NaNs. That is slower and changes fingerprints, so a job does it only if its code has such a test.
-keeps_nans = False
-_TESTS_NAN = re.compile(
-    r"\bis (not )?(\w+\.)?nan\b|\b(np|numpy|math)\.nan (not )?in\b|\.(count|index)\((\w+\.)?nan\)"
-)
-
-
-def tests_nan(text: str) -> bool:
-    """Say whether a file's code, apart from its comments and strings, has such a test."""
-    try:
-        nodes = list(ast.walk(ast.parse(text))) if _TESTS_NAN.search(text) else []
-    except (SyntaxError, ValueError):
-        return False
-    for node in nodes:
-        if isinstance(node, ast.Constant) and isinstance(node.value, str | bytes):
-            node.value = ""
-    tests = (node for node in nodes if isinstance(node, ast.Compare | ast.Call))
-    return any(_TESTS_NAN.search(ast.unparse(node)) for node in tests)
 
 
 def note(tree: ast.Module) -> None:

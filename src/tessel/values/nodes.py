@@ -35,6 +35,7 @@ ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
     IMPORTED,  # module, qualified name
     DEFINED,  # key in the catalog
 ) = range(18)
+NANS = (IMPORTED, "math", "nan"), (IMPORTED, "numpy", "nan")
 
 
 def marshalled_list(items: list[bytes]) -> bytes:

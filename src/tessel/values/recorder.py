@@ -24,11 +24,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tessel.values import arrays, codec, hooks
+from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
 from tessel.values.errors import TaskMisuse, misuse
 from tessel.values.members import mutable_objects
 from tessel.values.modules import by_class
-from tessel.values.nodes import ATOMS
 from tessel.values.outlines import is_same, outline
 from tessel.values.process import float_error_state
 from tessel.values.sheaves import Block, Sheaf
@@ -117,7 +117,7 @@ class Recording:
             self._steps.append(("seterr", [], dict(errors)))
 
     def _operand(self, value: Any) -> Any:
-        if type(value) in ATOMS:
+        if is_flat((value,)):
             return value
         if type(value) is Handle:
             recording, number = _fields(value)

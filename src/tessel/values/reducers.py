@@ -56,13 +56,27 @@ def reduce(value: Any) -> Any:
 @by_class
 def is_plain(cls: type) -> bool:
     """Return whether an instance of `cls` is nothing but its `__dict__`."""
-    simple = _reducer(cls) is _reduce_instance and _compiled_base(cls) is object
+    simple = _reducer(cls) is reduce_instance and _compiled_base(cls) is object
     return simple and cls.__dictoffset__ != 0 and not _slots(cls)
 
 
 def is_transparent(cls: type) -> bool:
     """Return whether an instance of `cls` travels as its attributes and its items."""
-    return _reducer(cls) is _reduce_instance
+    return _reducer(cls) is reduce_instance
+
+
+@by_class
+def has_users_pickle(cls: type) -> bool:
+    """Return whether a class would be transparent but for the user's own code for pickles."""
+    is_open = _reducer(cls) is _reduce_as_pickle_does and _compiled_base(cls) in _BASES
+    return is_open and cls is not object and all(map(is_user_class, _authors(cls) - _BASES))
+
+
+def _authors(cls: type) -> set[type]:
+    """Return the ancestors that say how to pickle it."""
+    found = {c for c in cls.__mro__ if any(name in vars(c) for name in _PICKLING)}
+    # A named tuple's `__getnewargs__` would run the constructor of a subclass.
+    return {c for c in found if "_fields" not in vars(c)} - {collections.Counter}
 
 
 def spare(value: Any) -> None:
@@ -197,13 +211,11 @@ def _reducer(cls: type) -> Callable[[Any], Any]:
         return _reduce_type_variable
     if cls in cloudpickle.Pickler.dispatch_table:  # It includes `copyreg`'s.
         return cloudpickle.Pickler.dispatch_table[cls]  # type: ignore[no-any-return]
-    authors = {c for c in cls.__mro__ if any(name in vars(c) for name in _PICKLING)}
+    authors = _authors(cls)
     if issubclass(cls, BaseException) and all(c.__module__ == "builtins" for c in authors):
         return _reduce_exception
-    # A named tuple's `__getnewargs__` would run the constructor of a subclass.
-    authors = {c for c in authors if "_fields" not in vars(c)} - {collections.Counter}
     if _compiled_base(cls) in _BASES and authors <= _BASES and cls is not object:
-        return _reduce_instance
+        return reduce_instance
     return _reduce_as_pickle_does
 
 
@@ -250,6 +262,7 @@ def _compiled_base(cls: type) -> Any:
     return cls
 
 
+@by_class
 def _own_slots(cls: type) -> dict[str, Any]:
     if "__slots__" not in vars(cls):
         return {}
@@ -284,7 +297,7 @@ def _reduce_as_pickle_does(value: Any) -> Any:
     return cls.__reduce_ex__(value, 4)
 
 
-def _reduce_instance(value: Any) -> Reduction:
+def reduce_instance(value: Any) -> Reduction:
     cls = type(value)
     base = _compiled_base(cls)
     names: Any = attributes(value)

@@ -15,7 +15,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from tessel.values import allocation, literals, origin, threads
+from tessel.values import allocation, origin, threads
 from tessel.values.modules import (
     add_library_folders,
     is_user_file,
@@ -42,7 +42,6 @@ _versions: dict[str, tuple[str, str]] = {}  # The script's and this node's, wher
 def make_setup() -> Setup:
     """Describe this process to the nodes."""
     named = sorted(named_variables())
-    literals.keeps_nans |= any(map(literals.tests_nan, _users_texts()))
     sent = {*named, allocation.CORES_A_RANK}
     inherited = {
         k: v for k, v in origin.environment.items() if k in sent or not NODES_OWN.fullmatch(k)
@@ -56,7 +55,6 @@ def make_setup() -> Setup:
         inherited | origin.for_workers(),
         _processor(),
         named,
-        *["nans"] * literals.keeps_nans,
     )
     return Setup(origin.for_workers_start(), marshal.dumps(payload, MARSHAL_VERSION))
 
@@ -66,8 +64,7 @@ def adopt(setup: Setup) -> None:
     stamp, *payload = marshal.loads(setup.payload)
     if stamp != _FORMAT:
         raise RuntimeError(f"unknown setup format {stamp}; is this another version of Tessel?")
-    python, versions, libraries, folders, inherited, processor, named, *extras = payload
-    literals.keeps_nans = "nans" in extras
+    python, versions, libraries, folders, inherited, processor, named = payload
     if python != _python():
         raise RuntimeError(f"the script runs on {python}, but this node has {_python()}")
     if differences := sorted(set(processor) ^ set(_processor())):

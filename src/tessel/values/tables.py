@@ -52,7 +52,7 @@ def _is_constant(node: Node) -> bool:
         return are_constant(node[1])
     if node[0] == nodes.CONSTANT:
         return node[1] in _PLAIN_DATES and ATOMS.issuperset(map(type, node[2]))
-    return node[0] in (nodes.ATOM_TUPLE, nodes.SCALAR)
+    return node[0] in (nodes.ATOM_TUPLE, nodes.SCALAR) or node in nodes.NANS
 
 
 def are_model_dates(items: Iterable[Node]) -> bool:

@@ -4,15 +4,14 @@
 #: Shows: missing 1 required positional argument
 """Its `__new__` needs an argument, as that of `mpmath.pi` does."""
 
+from decimal import Decimal
+
 from tessel import task
 
 
-class Constant(float):
+class Constant(Decimal):
     def __new__(cls, value, name):
         return super().__new__(cls, value)
-
-    def __reduce__(self):
-        return Constant, (float(self),)
 
 
 @task

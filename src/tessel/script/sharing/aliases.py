@@ -41,7 +41,7 @@ from tessel.script.sharing.copies import (
 from tessel.script.sharing.kept import TICK, Keeper, Kept
 from tessel.script.sharing.suspects import NO_GROUPS, Groups, Suspects
 from tessel.script.sites import Sites
-from tessel.values import codec, hooks
+from tessel.values import codec, gaps, hooks
 from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
@@ -117,7 +117,8 @@ class Aliases:
         return self._copies.has_shared and self._copies.has_copies(version)
 
     def before_print(self) -> None:
-        """Raise if the script has changed one of two copies that it has."""
+        """Raise if the script has changed one of two copies that it has, or has read a gap."""
+        gaps.raise_for_reads()
         if self._doubled and self._for_prints.is_left() and self._time % 1 < 0.5:
             began = time.perf_counter()
             untrapped = self._doubled - self._keeper.trapped
@@ -274,6 +275,9 @@ class Aliases:
         return self._keeper.updating([kept[key] for key in kept.keys() & containers], self._now())
 
     def after_sync(self) -> None:
+        if gaps.exist():
+            gaps.raise_for_reads()
+            self._output.watch_prints()
         if self._copies.has_shared:
             self._advance()
             self._raise_fault()
@@ -433,6 +437,7 @@ class Aliases:
         return code is not None and twins.tests_identity(code)
 
     def _raise_fault(self) -> None:
+        gaps.raise_for_reads()
         confusion, causes = self._copies.confusion, self._copies.fault
         if not (causes := causes or (confusion[1] if confusion else ())):
             return
