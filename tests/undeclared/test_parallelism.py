@@ -140,6 +140,23 @@ SCRIPTS = {
         print(found)
         shutil.rmtree(work)
     """,
+    "runtimes-add-to-one-log": """
+        @task
+        def run(member):
+            start(member)
+            with open("log", "a") as log:
+                print(os.path.exists("log"), Path("log").resolve().name, file=log, flush=True)
+                subprocess.run("./model", stdout=log, check=True)
+                code = "print(1, flush=True); print(2, file=open('log', 'a'))"
+                subprocess.run([sys.executable, "-ISc", code], stdout=log, check=True)
+            os.system("echo done >> log")
+            end(member)
+        Path("model.f90").write_text("print *, 7\\nend")
+        subprocess.run(["gfortran", "model.f90", "-o", "model"], check=True)
+        Path("log").touch()
+        for member in range(4):
+            run(member)
+    """,
     "one-program-and-one-archive": """
         @task
         def run(member):

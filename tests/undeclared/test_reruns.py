@@ -8,7 +8,7 @@ import textwrap
 import pytest
 
 from tests.support.cases import with_imports
-from tests.support.scripts import SCRIPT, assert_same, run_with_oracle
+from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
 
 PRELUDE = """
 @task
@@ -144,3 +144,17 @@ def test_a_line_that_reads_only_its_own_files_stops_costing_room(cluster, tmp_pa
         os.remove("history.bin")
     """
     assert run(source, cluster, tmp_path).report["stored_peak_bytes"] < 5000 * 5000
+
+
+def test_a_stale_path_with_a_new_name_in_each_attempt_is_refused(cluster, tmp_path):
+    source = """
+        import ctypes
+        @task
+        def make():
+            os.mkdir(name := os.urandom(4).hex())
+            pause = ctypes.CDLL(None).tessel_view_pause
+            pause(1), os.mkdir(name), pause(-1)  # As another machine might.
+        sync(make())
+    """
+    write_files(tmp_path, {SCRIPT: with_imports(textwrap.dedent(source))})
+    assert "another name in each attempt" in cluster.runner.run(tmp_path).stderr

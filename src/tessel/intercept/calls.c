@@ -27,6 +27,8 @@
 #define AS_CHANGE(at, flags, work) OBSERVED(work, utimensat, at, place.path, 0, flags)
 #define CHANGE(at, following)                                                                      \
     (ANNOUNCE(ASKING, at, path) < 0 ? -1 : prepare_change(&place, at, path, following))
+/* For a function whose caller is to be that of its hook. */
+#define IN_HOOK static inline __attribute__((always_inline))
 
 /* Opening. */
 
@@ -39,11 +41,16 @@ static bool is_printed(const char *path) {
            descriptor_path(1, output) >= 0 && !strncmp(output, "/memfd:stdout", 13);
 }
 
-static int open_in_view(int at, const char *path, int flags, mode_t mode) {
+static int open_in_view(int at, const char *path, int flags, mode_t mode, const void *caller) {
     Place place;
     bool is_lent = false;
-    if (prepare_open(&place, at, path, flags, &is_lent) < 0)
+    int result = prepare_open(&place, at, path, flags, &is_lent);
+    if (!(flags & O_ACCMODE))
+        note_reader(&place, caller);
+    if (result < 0)
         return -1;
+    if (flags & O_APPEND)
+        note_appender(&place, caller);
     note_probe(&place, flags);
     if (is_printed(path))
         flags = (flags & ~O_TRUNC) | O_APPEND;
@@ -68,11 +75,12 @@ static int open_in_view(int at, const char *path, int flags, mode_t mode) {
 int open(const char *path, int flags, ...) {
     return ANNOUNCE(OPENING, AT_FDCWD, path, flags) < 0
                ? -1
-               : open_in_view(AT_FDCWD, path, flags, MODE_AFTER(flags));
+               : open_in_view(AT_FDCWD, path, flags, MODE_AFTER(flags), CALLER);
 }
 int openat(int at, const char *path, int flags, ...) {
-    return ANNOUNCE(OPENING, at, path, flags) < 0 ? -1
-                                                  : open_in_view(at, path, flags, MODE_AFTER(flags));
+    return ANNOUNCE(OPENING, at, path, flags) < 0
+               ? -1
+               : open_in_view(at, path, flags, MODE_AFTER(flags), CALLER);
 }
 int creat(const char *path, mode_t mode) { return open(path, O_WRONLY | O_CREAT | O_TRUNC, mode); }
 ALIAS(open64, open);
@@ -98,6 +106,8 @@ static FILE *open_stream(const char *path, const char *mode, FILE *old) {
     if (ANNOUNCE(OPENING, AT_FDCWD, path, flags) < 0 ||
         prepare_open(&place, AT_FDCWD, path, flags, NULL) < 0)
         return NULL;
+    if (!(flags & O_ACCMODE))
+        note_reader(&place, CALLER);
     OBSERVED((stream = old ? NEXT(freopen)(place.path, mode, old) : NEXT(fopen)(place.path, mode))
                  ? stream->_fileno
                  : -1,
@@ -130,20 +140,26 @@ ALIAS(truncate64, truncate);
 
 /* Looking. Programs that were built before glibc 2.33 call the `__xstat` family. */
 
-HOOK(int, fstatat, (int at, const char *path, struct stat *status, int flags),
-     LOOK(at, FOLLOWING(flags)), KERNEL(newfstatat, at, place.path, status, flags))
-int stat(const char *path, struct stat *status) { return fstatat(AT_FDCWD, path, status, 0); }
-int lstat(const char *path, struct stat *status) {
-    return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+IN_HOOK int status_at(int at, const char *path, struct stat *status, int flags) {
+    Place place;
+    place.side = OUTSIDE;
+    int result = LOOK(at, FOLLOWING(flags));
+    note_reader(&place, CALLER);
+    if (result < 0)
+        return -1;
+    ask_status(&place, at, CALLER);
+    return KERNEL(newfstatat, at, place.path, status, flags);
 }
-HOOK(int, __fxstatat, (int version, int at, const char *path, struct stat *status, int flags),
-     LOOK(at, FOLLOWING(flags)), KERNEL(newfstatat, at, place.path, status, flags))
-int __xstat(int version, const char *path, struct stat *status) {
-    return __fxstatat(version, AT_FDCWD, path, status, 0);
-}
-int __lxstat(int version, const char *path, struct stat *status) {
-    return __fxstatat(version, AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
-}
+
+#define STATUS(name, at, flags, ...)                                                               \
+    int name(__VA_ARGS__) { return status_at(at, path, status, flags); }
+
+STATUS(fstatat, at, flags, int at, const char *path, struct stat *status, int flags)
+STATUS(stat, AT_FDCWD, 0, const char *path, struct stat *status)
+STATUS(lstat, AT_FDCWD, AT_SYMLINK_NOFOLLOW, const char *path, struct stat *status)
+STATUS(__fxstatat, at, flags, int version, int at, const char *path, struct stat *status, int flags)
+STATUS(__xstat, AT_FDCWD, 0, int version, const char *path, struct stat *status)
+STATUS(__lxstat, AT_FDCWD, AT_SYMLINK_NOFOLLOW, int version, const char *path, struct stat *status)
 ALIAS(fstatat64, fstatat);
 ALIAS(stat64, stat);
 ALIAS(lstat64, lstat);
@@ -152,7 +168,9 @@ ALIAS(__xstat64, __xstat);
 ALIAS(__lxstat64, __lxstat);
 
 HOOK(int, statx, (int at, const char *path, int flags, unsigned mask, struct statx *status),
-     LOOK(at, FOLLOWING(flags)), AS_LOOK(at, flags, NEXT(statx)(at, place.path, flags, mask, status)))
+     LOOK(at, FOLLOWING(flags)),
+     (ask_status(&place, at, CALLER),
+      AS_LOOK(at, flags, NEXT(statx)(at, place.path, flags, mask, status))))
 HOOK(int, access, (const char *path, int mode), LOOK(AT_FDCWD, FOLLOW),
      KERNEL(faccessat, AT_FDCWD, place.path, mode))
 HOOK(int, faccessat, (int at, const char *path, int mode, int flags), LOOK(at, FOLLOWING(flags)),
@@ -181,9 +199,16 @@ HOOK(ssize_t, llistxattr, (const char *path, char *names, size_t size), LOOK(AT_
 
 /* Making and removing. `overlay.c` has `unlinkat`, `renameat2` and `linkat`. */
 
-HOOK(int, mkdirat, (int at, const char *path, mode_t mode),
-     ANNOUNCE(MAKING_FOLDER, at, path) < 0 ? -1 : prepare_new(&place, at, path),
-     KERNEL(mkdirat, at, place.path, mode))
+IN_HOOK int make_folder(int at, const char *path, mode_t mode, const void *caller) {
+    Place place;
+    if (ANNOUNCE(MAKING_FOLDER, at, path) < 0 || prepare_new(&place, at, path) < 0)
+        return -1;
+    note_maker(&place, caller);
+    return KERNEL(mkdirat, at, place.path, mode);
+}
+
+int mkdirat(int at, const char *path, mode_t mode) { return make_folder(at, path, mode, CALLER); }
+int mkdir(const char *path, mode_t mode) { return make_folder(AT_FDCWD, path, mode, CALLER); }
 HOOK(int, symlinkat, (const char *target, int at, const char *path), prepare_new(&place, at, path),
      KERNEL(symlinkat, target, at, place.path))
 HOOK(int, __xmknodat, (int version, int at, const char *path, mode_t mode, dev_t *device),
@@ -199,7 +224,6 @@ int mknod(const char *path, mode_t mode, dev_t device) {
 }
 int mkfifoat(int at, const char *path, mode_t mode) { return mknodat(at, path, mode | S_IFIFO, 0); }
 int mkfifo(const char *path, mode_t mode) { return mkfifoat(AT_FDCWD, path, mode); }
-int mkdir(const char *path, mode_t mode) { return mkdirat(AT_FDCWD, path, mode); }
 int symlink(const char *target, const char *path) { return symlinkat(target, AT_FDCWD, path); }
 int link(const char *from, const char *to) { return linkat(AT_FDCWD, from, AT_FDCWD, to, 0); }
 int renameat(int from_at, const char *from, int to_at, const char *to) {
@@ -223,7 +247,7 @@ static int make_unique(char *template, int suffix, int flags) {
         for (int at = 0; at < 6; at++)
             blank[at] = letters[random[at] % (sizeof letters - 1)];
         int result = flags & O_DIRECTORY
-                         ? mkdir(template, 0700)
+                         ? make_folder(AT_FDCWD, template, 0700, NULL)
                          : open(template, (flags & ~O_ACCMODE) | O_RDWR | O_CREAT | O_EXCL, 0600);
         if (result >= 0 || errno != EEXIST)
             return result;
@@ -418,6 +442,8 @@ long syscall(long number, ...) {
         return -1;
     if (number == SYS_execve && is_observed())
         return execve((char *)with[0], (char **)with[1], (char **)with[2]);
+    if (number == SYS_fstat || number == SYS_lseek)
+        ask_size(with[0], NULL);
     if (!call || !is_viewing())
         return kernel(number, with[0], with[1], with[2], with[3], with[4], with[5]);
     Place place;

@@ -155,6 +155,8 @@ bool redirect(const PathCall *call, long with[6], Place *place, long *result) {
     case IS_MISSING:
         *result = fail(ENOSYS);
     }
+    if (*result == 0 && (call->action == LOOKS || call->action == LOOKS_AT_LINK))
+        ask_status(place, at, NULL);
     if (*result == 0)
         with[call->path] = (long)place->path;
     return *result == 0;

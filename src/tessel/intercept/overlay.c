@@ -102,6 +102,9 @@ int copy_up(Place *place, unsigned use) {
     KERNEL(unlinkat, AT_FDCWD, draft, 0);
     if (take_over(place, COPIED) < 0 || copy_item(from, draft, &place->status) < 0)
         return -1;
+    struct stat copied; /* An earlier task's rows may have come since the size was noted. */
+    if (use == APPENDED && status_of(draft, &copied) && copied.st_size != place->status.st_size)
+        KERNEL(truncate, draft, place->status.st_size);
     int result = place->flags & SHARED
                      ? KERNEL(renameat2, AT_FDCWD, draft, AT_FDCWD, place->private, 0)
                      : KERNEL(linkat, AT_FDCWD, draft, AT_FDCWD, place->private, 0);
@@ -176,6 +179,8 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
     open_old_file(place, flags);
     mode_t mode = place->status.st_mode;
     count_open();
+    if (only_appends(flags) && !(place->flags & DECLARED))
+        add_state(HAS_APPENDS);
     if (!mode && flags & O_CREAT)
         return prepare_creation(place, flags);
     bool is_file = S_ISREG(mode) && !(flags & (O_PATH | O_DIRECTORY));

@@ -124,6 +124,7 @@ void tessel_view_review(const char *name) {
 void cut_old_file(int file, off_t size) {
     Place place;
     int error = errno;
+    note_cut(file);
     if (find_reopened_descriptor(&place, file) && size >= 0 && size <= place.status.st_size &&
         (!size || is_written_over(&place, size)))
         clear_old_file(&place);

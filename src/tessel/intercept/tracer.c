@@ -254,6 +254,8 @@ static void check_write(const FileCall *call, Registers *before, long result) {
         note_fault(ENOSPC);
 }
 
+static bool asks_size(long number) { return number == SYS_fstat || number == SYS_lseek; }
+
 static void before_call(Thread *thread) {
     long result;
     if (move_registers(PTRACE_GETREGSET, &thread->saved) < 0)
@@ -263,6 +265,8 @@ static void before_call(Thread *thread) {
     if (find_file_call(NUMBER(registers))) {
         if (NUMBER(registers) == SYS_ftruncate)
             cut_old_file(ARGUMENT(registers, 0), ARGUMENT(registers, 1));
+    } else if (asks_size(NUMBER(registers))) {
+        ask_size(ARGUMENT(registers, 0), NULL);
     } else if (!thread->room) {
         long with[] = {0, ROOM_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0};
         for (int at = 0; at < 6; at++)
@@ -279,7 +283,7 @@ static void before_call(Thread *thread) {
 /* A program may count on finding its registers as it left them. */
 static void after_call(Thread *thread) {
     Registers now, registers = thread->saved;
-    if (move_registers(PTRACE_GETREGSET, &now) < 0)
+    if (asks_size(NUMBER(registers)) || move_registers(PTRACE_GETREGSET, &now) < 0)
         return;
     const FileCall *writing = find_file_call(NUMBER(registers));
     long result = RESULT(now);
@@ -413,6 +417,8 @@ bool stop_at_path_calls(void) {
     };
     struct sock_filter *end = add_stop(rules + 4, SYS_getdents64);
     end = add_stop(end, is_observed() ? SYS_connect : SYS_getcwd);
+    if (is_viewing())
+        end = add_stop(add_stop(end, SYS_fstat), SYS_lseek);
     for (const PathCall *call = path_calls; call->number >= 0; call++)
         end = add_stop(end, call->number);
     /* A write then takes 35 microseconds, and not 3. But any of them may find the disk full. */

@@ -82,6 +82,7 @@ enum {
 };
 
 enum { POLLED = 'p', TRIED_LOCK = 'l', REPLACED = 'r' }; /* Events. `table.py` has the same letters. */
+enum { ASKED_SIZE = 'z', CONTENT = 'c', FIRST_READ = 'f', ONLY_TESTED = 'e' }; /* `purposes.c` */
 
 #define DATED (1u << 31) /* Of a private folder: the task has set its time. */
 
@@ -90,6 +91,7 @@ enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
 enum { OUT_OF_TURN = 8, TOOK_TURN = 16, HAS_LOCK = 32, HAS_UNTRACKED_OPEN = 64 }; /* `locks.c` */
 enum { CHANGED_UNTRACKED = 4096, DIVERTED = 16384 };                              /* `locks.c` */
 enum { HAS_UNTRACED = 32768 };                  /* `untraced.c` */
+enum { HAS_APPENDS = 1 << 20 };                 /* `purposes.c` */
 enum { LOST_PROGRAM = 128, SENT_SIGNAL = 256 }; /* `children.c` */
 enum { HAS_REMOVED = 512, HAS_OWNERS = 1024, HAS_DATES = 2048 }; /* The first, of declared paths. */
 
@@ -146,6 +148,7 @@ typedef int Visitor(const struct dirent64 *entry, void *context);
 #define KERNEL(...) KERNEL_(__VA_ARGS__, 0, 0, 0, 0, 0, 0)
 #define KERNEL_(name, a, b, c, d, e, f, ...)                                                       \
     kernel(SYS_##name, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))
+#define CALLER __builtin_return_address(0)
 #define FOLLOWING(flags) ((flags) & AT_SYMLINK_NOFOLLOW ? NO_FOLLOW : FOLLOW)
 #define VIEW_VARIABLE "TESSEL_VIEW"
 #define DIRECTORY_VARIABLE "TESSEL_VIEW_DIRECTORY"
@@ -228,6 +231,14 @@ int check_untracked_change(const Place *place, unsigned state);
 int check_untracked_open(const Place *place, int flags);
 void note_outing(void);
 void note_untracked(const Place *place);
+
+/* purposes.c. A `caller` is the address from which a hook was called, or NULL. */
+void note_reader(const Place *place, const void *caller);
+void note_maker(const Place *place, const void *caller); /* With none, the name is a random one. */
+void note_appender(const Place *place, const void *caller);
+void note_cut(int descriptor);
+void ask_size(int descriptor, const void *caller);
+void ask_status(const Place *place, int at, const void *caller);
 
 /* descriptors.c */
 void lend(int descriptor);

@@ -27,7 +27,7 @@ from tessel.values.nodes import MARSHAL_VERSION
 from tessel.wire.environment import NODES_OWN
 from tessel.wire.work import Setup
 
-_FORMAT = 3
+_FORMAT = 4
 #: These stay the node's even if the user's code names them.
 _NODES_ALONE = re.compile(r"TESSEL_.*|.*_VISIBLE_DEVICES|HOSTNAME|.*TMPDIR|PYTHONHOME")
 #: Those by which math libraries choose their routines.
@@ -55,6 +55,7 @@ def make_setup() -> Setup:
         inherited | origin.for_workers(),
         _processor(),
         named,
+        origin.directory,
     )
     return Setup(origin.for_workers_start(), marshal.dumps(payload, MARSHAL_VERSION))
 
@@ -64,7 +65,7 @@ def adopt(setup: Setup) -> None:
     stamp, *payload = marshal.loads(setup.payload)
     if stamp != _FORMAT:
         raise RuntimeError(f"unknown setup format {stamp}; is this another version of Tessel?")
-    python, versions, libraries, folders, inherited, processor, named = payload
+    python, versions, libraries, folders, inherited, processor, named, start = payload
     if python != _python():
         raise RuntimeError(f"the script runs on {python}, but this node has {_python()}")
     if differences := sorted(set(processor) ^ set(_processor())):
@@ -84,6 +85,9 @@ def adopt(setup: Setup) -> None:
     os.environ.update(threads.for_loading(origin.environment))
     os.environ["OMP_PROC_BIND"] = "false"  # Or every worker would inherit one core.
     allocation.named.update(named)
+    origin.directory = start
+    with contextlib.suppress(OSError):  # A library may look for its settings there.
+        os.chdir(start)
     for library in libraries:
         # The script may need what its tasks do not. A task that does need it fails by name.
         with contextlib.suppress(Exception):

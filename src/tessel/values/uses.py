@@ -56,6 +56,10 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     moved_names: list[str] = []
     #: If this only says that the task tried to lock the file: the script's locks that it was given.
     locks: list[Lock] | None = None
+    #: The task only added to the file, and asked for its size. MISSING if it may as well be new.
+    is_of_size: bool = False
+    is_kept: bool = False  #: A library read it, and will not again; see `worker.files.read_once`.
+    is_of_import: bool = False  #: The same, before the node's workers began.
 
     @property
     def is_listing(self) -> bool:

@@ -25,6 +25,7 @@ from tessel.wire.removal import discard_folder
 from tessel.wire.work import Setup
 from tessel.worker.executor import prepare
 from tessel.worker.files.faults import is_full
+from tessel.worker.files.read_once import noting_imports
 from tessel.worker.process import Worker
 
 
@@ -132,7 +133,8 @@ def main() -> None:
         os._exit(0)  # It was started in advance, and no job came.
     folder = Path(os.fsdecode(packet))
     try:
-        prepare(msgspec.msgpack.decode((folder / "setup").read_bytes(), type=Setup))
+        with noting_imports():
+            prepare(msgspec.msgpack.decode((folder / "setup").read_bytes(), type=Setup))
     except Exception as error:
         with contextlib.suppress(ConnectionError):
             node.send(wire.encode(wire.Unprepared(str(error)[:4000] or repr(error))))

@@ -23,6 +23,7 @@ from tessel.wire.framing import Channel, Message
 from tessel.wire.gauge import Gauge
 from tessel.wire.work import Body, Corrupt, Define, Feed, Finished, Full, Outcome, Part, Spent, Work
 from tessel.worker.executor import Executor
+from tessel.worker.files.read_once import READ_ONCE
 from tessel.worker.lane import LaneOutputs
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 
@@ -71,7 +72,8 @@ class Worker:
                 self._screen_interrupts()  # A task may have set the handler anew.
                 # A killed shell's programs may live on, and must not meet the next attempt's files.
                 is_doubtful = isinstance(news, Finished) and news.outcome.is_doubtful
-                self._channel.send(*[Spent()] * (self._executor.is_spent or is_doubtful), news)
+                is_spent = self._executor.is_spent or READ_ONCE.is_spent
+                self._channel.send(*[Spent()] * (is_spent or is_doubtful), news)
 
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)

@@ -6,6 +6,7 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
+from tessel.ambient.installed.replayer import GoneTooFar
 from tessel.values import errors, tree
 from tessel.values.codec import Encoding
 from tessel.values.sights import MISSING, UNSTEADY
@@ -18,6 +19,7 @@ from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
 from tessel.worker.files.footprint import How, Kind
 from tessel.worker.files.layout import FileFault, Layout
 from tessel.worker.files.open_files import OpenFiles
+from tessel.worker.files.read_once import READ_ONCE
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.table import (
     COPIED,
@@ -135,6 +137,8 @@ class Sandbox:
                 self._lay_old_files(call)
             except OSError as error:
                 raise self._blame(error) from None
+        if READ_ONCE.kept and not READ_ONCE.look_again():
+            raise GoneTooFar
         return bool(layers)
 
     def leave(self, call: Call, failed: bool) -> None:

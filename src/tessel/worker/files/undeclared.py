@@ -1,5 +1,6 @@
 """Turning a task's footprint into its `Uses`, which go to the script with its report."""
 
+import codecs
 import math
 import os
 import re
@@ -7,6 +8,7 @@ import shutil
 import time
 from collections.abc import Iterator
 from stat import S_ISDIR
+from types import FrameType
 from typing import Any, NamedTuple
 
 from tessel.values import hooks, sights, tree, untracked
@@ -15,16 +17,16 @@ from tessel.values.tree import Packed, Tree
 from tessel.values.uses import Deed, Read, Uses, name_of, packed_folder
 from tessel.values.wildcards import matching
 from tessel.wire import work
-from tessel.worker.files import footprint
-from tessel.worker.files.claims import Claims
+from tessel.worker.files import footprint, purposes
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.footprint import Change, Footprint, How, Kind
 from tessel.worker.files.given import Given
 from tessel.worker.files.kept_folders import KeptFolders
 from tessel.worker.files.listings import Listings
+from tessel.worker.files.read_once import READ_ONCE, take_imports_reads
 from tessel.worker.files.retained import Retained
 from tessel.worker.files.stamps import is_own_time
-from tessel.worker.files.table import TRIED_LOCK
+from tessel.worker.files.table import ASKED_SIZE, CONTENT, TRIED_LOCK
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -32,28 +34,21 @@ from tessel.worker.storage import Inputs
 _MAX_HASHED_BYTES, _NEW_SECONDS = 64 * 2**20, 30 * 86_400
 _SLACK_NS = 2 * 10**9  # Between this machine's clock and the times on its own files.
 # In marshalled code, a name follows its length.
-_ASKS_SIZE = re.compile(
-    rb"\x04(\0\0\0)?(tell|seek)|truncate|getsize|st_size|getmtime|st_mtime"
-    rb"|(?i:utf[-_]?(8[-_]sig|16|32))"  # These start an empty file with a mark.
-)
 _ASKS_MODE = re.compile(rb"X_OK|st_mode|\x05(\0\0\0)?which")
-_STARTS_PROGRAMS = re.compile(rb"subprocess|system|[Pp]open")
-_GLOBS, _MAKES_FOLDERS = re.compile(rb"glob(?!al)|mfdataset"), re.compile(rb"mkdir|makedirs")
+_GLOBS = re.compile(rb"glob(?!al)|mfdataset")
+_MARKS = codecs.BOM_UTF8, codecs.BOM_UTF16  # With which Python may start an empty file.
 
 
 class _Habits(NamedTuple):
     """What a function's code may do that the view cannot tell from something harmless."""
 
-    asks_size: bool  #: Of a file that it appends to.
-    starts_programs: bool  #: Which may ask for anything, and rely on `mkdir` failing.
     asks_mode: bool  #: Of a file that it looks at.
 
     @classmethod
     def of(cls, code: bytes) -> "_Habits":
-        starts_programs = bool(_STARTS_PROGRAMS.search(code))
         # The code comes with its files' text. A resume does not undo a `chmod` in there.
         asks_mode = bool(_ASKS_MODE.search(code)) and b"chmod" not in code
-        return cls(bool(_ASKS_SIZE.search(code)), starts_programs, asks_mode)
+        return cls(asks_mode)
 
 
 class Undeclared:
@@ -61,7 +56,8 @@ class Undeclared:
         """`places` gives new names for private files."""
         self._view, self._places, self._viewer = view, places, sights.Viewer()
         self._habits: dict[int, _Habits] = {}
-        self._listings, self._claims = Listings(), Claims()
+        self._listings = Listings()
+        purposes.listen(self._hear, view.table)
         self.retained, hooks.filling = Retained(self._listings), self._filling
         self._held: list[str] = []
         self._kept = KeptFolders(view, places)
@@ -74,15 +70,14 @@ class Undeclared:
         self._habits[number] = _Habits.of(kind.code)
         if _GLOBS.search(kind.code):
             self._listings.watch()
-        if _MAKES_FOLDERS.search(kind.code) or self._habits[number].starts_programs:
-            self._claims.watch()
 
     def begin(self, body: work.Body, inputs: Inputs) -> None:
         self.given, self.is_busy = Given(self._view, body, inputs), bool(body.given)
         self._taken, self._began_ns = None, time.time_ns()
         self._view.table.set_turn(is_in_turn=(is_in_turn := body.calls[0].ticket <= body.retired))
         self._keeps_turn = body.calls[-1].ticket <= body.retired
-        self.is_busy |= is_in_turn and not self._keeps_turn
+        self.is_busy |= (is_in_turn and not self._keeps_turn) or bool(READ_ONCE.kept)
+        self.add_reads(take_imports_reads())
         for path in body.untracked[self._untracked :]:
             if path.startswith(work.WATCHED):
                 self._view.track(os.fsdecode(path.removeprefix(work.WATCHED)))
@@ -93,7 +88,7 @@ class Undeclared:
     def end(self) -> None:
         self.given.unlock()
         self._listings.forget()
-        self._claims.forget()
+        READ_ONCE.forget()
         self.retained.filled.clear()
         while self._held:
             tree.remove(self._held.pop())
@@ -107,22 +102,26 @@ class Undeclared:
         uses, self._taken = self._taken, None
         self._view.table.set_turn(is_in_turn=self._keeps_turn)
         self.given.hand_on(call, uses)
-        self.is_busy = self.given.has_any
+        self.is_busy = self.given.has_any or bool(READ_ONCE.kept)
         return uses
 
     def take(self, call: work.Call, found: Footprint, declared: set[str]) -> None:
         """The view must be paused."""
-        uses, habits = Uses(), self._habits[call.kind]
+        uses, habits = self._taken or Uses(), self._habits[call.kind]
         reads = {each.path: each for each in found.reads if not untracked.is_untracked(each.path)}
         made = {change.path for change in found.changes if change.kind is Kind.FOLDER}
-        appended = set()
+        appended, table = set(), self._view.table
+        is_appender = any(read.how & How.APPENDED for read in reads.values())
+        sized = set(table.paths_with(ASKED_SIZE) if is_appender else ())
         for change in sorted(found.changes, key=_time_of):
             if (start := _start_of_addition(change, reads.get(change.path))) is not None:
                 appended.add(change.path)
+                if not start and _starts_with_mark(change.private):
+                    sized.add(change.path)
             self._add_write(uses, change, start)
         above = frozenset().union(*map(with_parents, declared))
         seen: dict[str, Read] = {}
-        patterns, claimed = self._listings.take(), self._claims.take()
+        patterns, content = self._listings.take(), set(table.paths_with(CONTENT) if made else ())
         has_listed = any(read.how & How.LISTED for read in reads.values())
         listings = self._view.table.listings() if has_listed else {}
         for path, read in reads.items():
@@ -131,11 +130,15 @@ class Undeclared:
             ):
                 wanted = sorted(patterns.get(path, ()))
                 seen[path] = self._listing(read, wanted, above, listings.get(path, []))
-            elif path not in appended or habits.asks_size or read.how & How.LOOKED:
+            elif path in appended and (read.found or not read.how & How.LOOKED):
+                size, was_given = read.found.size if read.found else 0, self.given.at(path)
+                if path in sized:
+                    sight = Sight(Shape.FILE if read.how & How.LOOKED else Shape.MISSING, size)
+                    seen[path] = Read(name_of(path), sight, bool(was_given), is_of_size=True)
+                elif read.how & How.LOOKED:
+                    seen[path] = Read(name_of(path), Sight(Shape.ANYTHING), bool(was_given))
+            else:
                 sight = self._sight(read)
-                may_ask = habits.asks_size or habits.starts_programs
-                if path in appended and not may_ask and sight != MISSING:
-                    sight = Sight(Shape.ANYTHING)
                 seen[path] = Read(name_of(path), sight, self.given.at(path) is not None)
                 if sight.mtime_ns and read.found:
                     seen[path].changed_ns = read.found.ctime_ns
@@ -144,7 +147,7 @@ class Undeclared:
             if path in made and path in seen and read.found is None:
                 is_parent = any(os.path.dirname(each) == path for each in made)
                 is_tested = read.how & How.LOOKED and not is_parent
-                if claimed.get(path, habits.starts_programs) or is_tested:
+                if (read.how & How.CLAIMED and path not in content) or is_tested:
                     seen[path] = Read(name_of(path), MISSING, self.given.at(path) is not None)
                 else:
                     seen[path].or_folder = True
@@ -166,8 +169,9 @@ class Undeclared:
             if shape is Shape.UNSTEADY and not untracked.is_untracked(path):
                 seen.setdefault(path, Read(name_of(path), UNSTEADY)).has_moved = True
         self._kept.take(found.changes, seen)
-        uses.reads = [read for read in seen.values() if not self._kept.explains(read)]
+        uses.reads += [read for read in seen.values() if not self._kept.explains(read)]
         written = {change.path for change in found.changes}
+        READ_ONCE.note(seen, written)
         for path in self._view.table.paths_with(TRIED_LOCK):
             if (path in seen or path in written) and not untracked.is_untracked(path):
                 is_private = path in written or self.given.at(path) is not None
@@ -182,6 +186,10 @@ class Undeclared:
         if reads:
             self._taken, self.is_busy = self._taken or Uses(), True
             self._taken.reads += reads
+
+    def _hear(self, path: str, frame: FrameType) -> None:
+        READ_ONCE.hear(path, frame)
+        self.add_reads(take_imports_reads())
 
     def _filling(self, cache: Any, change: int) -> None:
         self.retained.filled.add(cache)
@@ -289,6 +297,11 @@ def _start_of_addition(change: Change, read: footprint.Read | None) -> int | Non
         return None
     start = read.found.size if read.found else 0
     return start if start <= os.lstat(change.private).st_size else None
+
+
+def _starts_with_mark(path: str) -> bool:
+    with open(path, "rb") as file:
+        return file.read(4).startswith(_MARKS)
 
 
 def _shape_now(path: str) -> Shape:

@@ -6,7 +6,7 @@ read is also stale if the path may have changed while the task ran, which ticket
 Declared outputs reach the disk at any time, so a worker also names what moved under a listing.
 """
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -27,6 +27,7 @@ from tessel.wire.script import Report
 
 _MAX_REMEMBERED = 200_000
 _DOUBTFUL = Old.ASSUMED, Old.COVERED
+_SIZED = Shape.FILE, Shape.MISSING
 
 
 @dataclass
@@ -44,6 +45,8 @@ class Cause(Enum):
     NODE = auto()  #: None of those, so the node may not have the script's files.
     OLD = auto()  #: It only writes the path, and a stand-in for the older file would not do.
     HELD = auto()  #: It tried a lock, and did not find the script's own as they were.
+    SIZE = auto()  #: It added to the file, and asked for a size that earlier tasks have changed.
+    IMPORT = auto()  #: A library found something else as its node imported it.
     LOCK = auto()  #: It took this lock, and was not the oldest task.
 
 
@@ -54,6 +57,7 @@ class Stale(NamedTuple):
     writers: list[int]  #: The tickets of unretired tasks whose writes it needs.
     patterns: Sequence[str] = ()
     old: Old = Old.NONE
+    size: int = 0  #: The right one, for `Cause.SIZE`.
 
 
 def restamps(write: Write, content: Tree, status: stat_result | None) -> bool:
@@ -109,6 +113,8 @@ class Checker:
         self._ahead: dict[str, tuple[int, Deed, Sight]] = {}
         self._ahead_in: dict[str, set[str]] = {}
         self._modes: dict[str, int] = {}  # Of what those writes put in place.
+        self._added: Counter[str] = Counter()  # Bytes, to what those writes or the disk have.
+        self._sizes: dict[str, int] = {}  # Of what they put in place.
         self._removed: dict[str, int] = {}
         self._restamped: set[str] = set()
         self._on_disk: dict[str, Held] = {}
@@ -123,6 +129,10 @@ class Checker:
             elif status and status.st_size == write.sight.size and touches(write):
                 old = self._past.viewer.sight(path, status, whole=True)
                 self._restamped.update([path] if old.digest == write.sight.digest else ())
+            if write.deed is not Deed.APPEND or self._is_removed(path):
+                self._sizes[path], self._added[path] = write.sight.size, 0
+            else:
+                self._added[path] += write.sight.size
             self._ahead[path] = ticket, write.deed, write.sight
             self._ahead_in.setdefault(path.rpartition("/")[0], set()).add(path)
             if write.deed is Deed.PUT:
@@ -142,7 +152,7 @@ class Checker:
             return False
         if not self._ahead:
             return True
-        paths = (read.path for read in reads if read.sight.shape is not Shape.ANYTHING)
+        paths = (r.path for r in reads if r.sight.shape is not Shape.ANYTHING and not r.is_of_size)
         return not any(self._ahead.get(path, (0, None))[1] is Deed.APPEND for path in paths)
 
     def stale_reads(self, task: Settled) -> list[Stale]:
@@ -206,6 +216,13 @@ class Checker:
         if read.old or read.is_lock:
             cause = Cause.OLD if read.old else Cause.LOCK
             return None if read.was_given else Stale(path, False, cause, [], old=read.old)
+        if read.is_of_import:
+            held = self._past.at(path, ticket)
+            is_known = held.sight.shape in _SIZED and self._written.ticket_of(path) < 0
+            is_other = is_known and not self._is_same(read, held, report)
+            return Stale(path, False, Cause.IMPORT, []) if is_other else None
+        if read.is_of_size:
+            return self._check_size(read, report)
         writer, held = self._at(path, ticket)
         if read.sight.size > SMALL_FILE_BYTES and len(self._written.large_reads) < _MAX_REMEMBERED:
             self._written.large_reads[path] = ticket
@@ -231,6 +248,22 @@ class Checker:
         if writer or was_written or held.is_declared:
             return Stale(path, False, Cause.TASK, [writer] if writer else [])
         return Stale(path, False, _other_cause(report, held.place != path), [])
+
+    def _check_size(self, read: Read, report: Report) -> Stale | None:
+        path, is_removed = read.path, self._is_removed(read.path)
+        if is_removed or path in self._sizes:
+            size = 0 if is_removed else self._sizes[path] + self._added[path]
+        elif (sight := self._past.at(path, report.ticket).sight).shape in _SIZED:
+            size = sight.size + self._added[path]
+        else:
+            return Stale(path, False, _other_cause(report, by_script=True), [])
+        writer, held = self._at(path, report.ticket)
+        if held.sight == MISSING and read.sight != MISSING:
+            return Stale(path, False, Cause.TASK, [writer] if writer else [])
+        return None if size == read.sight.size else Stale(path, False, Cause.SIZE, [], size=size)
+
+    def _is_removed(self, path: str) -> bool:
+        return self._last_removal(path) > self._ahead.get(path, (0,))[0]
 
     def _check_listing(self, read: Read, report: Report, writer: int, held: Held) -> Stale | None:
         folder, ticket = read.path, report.ticket

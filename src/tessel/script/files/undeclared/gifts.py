@@ -8,7 +8,7 @@ one whose calls depend on each other, and from then on they run in order.
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from stat import S_ISREG
+from stat import S_IFREG, S_ISREG
 
 from tessel.script.files.history import NEEDS_REPLACED, Left
 from tessel.script.files.names import shown
@@ -18,8 +18,8 @@ from tessel.script.link import JobStopped, Link
 from tessel.script.sites import Sites
 from tessel.values import sights
 from tessel.values.sights import FOLDER, MISSING, Shape, Sight
-from tessel.values.tree import Buffer, Packed
-from tessel.values.uses import Deed, Old, Uses, packed_folder
+from tessel.values.tree import Buffer, Packed, Tree, pack_one
+from tessel.values.uses import Deed, Old, Read, Uses, packed_folder
 from tessel.values.wildcards import matching
 from tessel.wire.script import Redo, Report
 
@@ -27,8 +27,20 @@ _MAX_GIVEN_BYTES = 2**30  # To one task.
 _MAX_LACKING, _MAX_STANDING, _MAX_STANDING_BYTES = 4096, 64, 256 * 2**20  # For one function.
 # With one path stale, once a task is the oldest: with no other news, and while it gets further.
 _MAX_TRIES, _MAX_FURTHER_TRIES = 4, 64
+_MAX_VAIN_GIFTS = 8
 _PLAIN = Shape.FILE, Shape.LINK
+_BY_TASKS = Cause.TASK, Cause.SIZE
+_MAX_BLANK_BYTES = 2**24
 _FIX = "Give the task a ReadFile or ReadDir parameter for it"
+_CHANGED = (
+    "it has changed since an earlier call. Give each content a name of its own, or write it before"
+    " the first call"
+)
+_IMPORTED = (
+    "the task's node had something else there. Put it on every node before the run, or pass it"
+    " through tessel.untracked if any content will do",
+    "it has changed since an earlier run. Put it back, or add --fresh to run all tasks again",
+)
 _REASONS = {
     Cause.TASK: "which an earlier task writes. To avoid that, declare it in both tasks",
     Cause.SCRIPT: "which the script changed after the call. To avoid that, make it a ReadFile",
@@ -36,6 +48,7 @@ _REASONS = {
     Cause.NODE: "which was not the same on its node. To avoid that, make it a ReadFile",
     Cause.OLD: "where there is an older file. To avoid that, make it a ReadWriteFile",
     Cause.HELD: "which the script locks too",
+    Cause.SIZE: "whose size earlier calls change. To avoid that, give each call a file of its own",
     Cause.LOCK: "a lock, so its calls now run in order. To avoid that, untrack the lock too",
 }
 
@@ -48,6 +61,8 @@ class _Needs:
     misses: Counter[str] = field(default_factory=Counter)  # Of earlier tasks' writes.
     tries: Counter[str] = field(default_factory=Counter)
     writers: set[int] = field(default_factory=set)
+    latest: str = ""  # The path for which it last ran again as the oldest task,
+    vain_gifts: int = 0  # and how often it has then had no use for that.
     #: What it was given when it was the oldest task. That stands, whatever has changed since.
     certain: dict[str, Sight] = field(default_factory=dict)
 
@@ -61,6 +76,7 @@ class Gifts:
         self._link, self._past, self._sites = link, past, sites
         self._needs: dict[int, _Needs] = {}
         self._blobs: dict[tuple[object, ...], int] = {}  # Of one `plan`.
+        self._kept: dict[str, Sight] = {}
         self._told: set[tuple[int, Cause | None]] = set()
         self._redo, self._needs_replaced = Redo(0, {}, {}, [], []), False
         # By kind, the paths that its nodes lack: each with the first task to find that, or 0 once
@@ -76,8 +92,15 @@ class Gifts:
         return [
             each
             for each in stale
-            if each.cause is Cause.HELD or seen.get(each.path, ()) != needs.certain.get(each.path)
+            if each.cause in (Cause.HELD, Cause.IMPORT)
+            or seen.get(each.path, ()) != needs.certain.get(each.path)
         ]
+
+    def note_kept(self, report: Report, read: Read) -> None:
+        """Line by line only the first such read is made, so any other must have found the same."""
+        first = self._kept.setdefault(read.path, read.sight)
+        if first != read.sight and not (first.digest and first.digest == read.sight.digest):
+            raise self._read_once(report, read.path, _CHANGED)
 
     def forget_before(self, ticket: int) -> None:
         self._needs = {each: needs for each, needs in self._needs.items() if each >= ticket}
@@ -86,7 +109,11 @@ class Gifts:
         self, first: Settled, stale: list[Stale], rest: list[Settled], checker: Checker
     ) -> None:
         """Decide what runs again, and with what. All before `first` must have retired."""
+        for each in stale:
+            if each.cause is Cause.IMPORT:
+                raise self._read_once(first.report, each.path, _IMPORTED[first.report.floor < 0])
         self._note_oldest(first.report, stale)
+        self._limit_vain_gifts(first, stale[0].path)
         try:
             self._give(first.report, stale, is_oldest=True)
         except _CannotGive as error:
@@ -115,17 +142,28 @@ class Gifts:
             needs.tries[each.path] += 1
             if needs.tries[each.path] > (_MAX_FURTHER_TRIES if is_further else _MAX_TRIES):
                 raise self._refusal(report, each.path, "it keeps changing")
-            if each.cause is Cause.TASK and needs.misses[each.path] and report.floor >= 0:
+            if each.cause in _BY_TASKS and needs.misses[each.path] and report.floor >= 0:
                 self._redo.ordered_sites.append(report.site)
                 self._tell(report, None, f"now runs in order, since it uses {shown(each.path)}")
         cause, path = stale[0].cause, shown(stale[0].path)
         if not (stale[0].old and self._past.replaces_nothing(stale[0].path, report.ticket)):
             self._tell(report, cause, f"runs again: it used {path}, {_REASONS[cause]}")
 
+    def _limit_vain_gifts(self, task: Settled, path: str) -> None:
+        """A task that picks a new name in each attempt gets no further."""
+        needs = self._needs[task.report.ticket]
+        used = {read.path for read in task.uses.reads} if task.uses else set()
+        needs.vain_gifts += bool(needs.latest) and needs.latest not in used
+        needs.latest = path
+        if needs.vain_gifts > _MAX_VAIN_GIFTS:
+            raise self._refusal(task.report, path, "it has another name in each attempt")
+
     def _give(self, report: Report, stale: list[Stale], *, is_oldest: bool) -> None:
         needs = self._needs.setdefault(report.ticket, _Needs())
         lacking = self._lacking[report.kind]
         for each in stale:
+            if each.cause is Cause.IMPORT:
+                raise _CannotGive(each.path, "a library has read it already")
             if each.cause is Cause.LOCK:
                 self._redo.ordered_sites.append(report.site)
                 continue
@@ -145,6 +183,15 @@ class Gifts:
                 needs.stale[each.path, False] = each
                 continue
             earlier = needs.stale.get(key := (each.path, each.is_listed))
+            if each.cause is Cause.SIZE:
+                needs.misses[each.path] += report.floor >= 0
+                if not is_oldest and each.size > _MAX_BLANK_BYTES:
+                    self._redo.ordered_sites.append(report.site)
+                    raise _CannotGive(each.path, "it is large")
+                is_sent = each.size <= _MAX_BLANK_BYTES or needs.tries[each.path] > 1
+                real = each._replace(cause=Cause.NODE if is_sent else Cause.TASK)
+                needs.stale[key] = real if is_oldest else each
+                continue
             if each.cause is Cause.NODE and len(lacking) < _MAX_LACKING:
                 lacking.setdefault(each.path, report.ticket)
             if lacking.get(each.path, report.ticket) != report.ticket:
@@ -189,6 +236,10 @@ class Gifts:
     def _wanted(self, stale: Stale, ticket: int) -> Iterable[tuple[str, Held]]:
         """Yield what the task would not find on its node's disk."""
         folder, is_elsewhere = stale.path, stale.cause is Cause.NODE
+        if stale.cause is Cause.SIZE:  # Earlier tasks will probably add as much as they did before.
+            blank = Tree(pack_one(S_IFREG | 0o644, bytes(stale.size)))
+            yield folder, Held(sights.in_tree(blank), None, blank)
+            return
         if stale.old and self._past.replaces_nothing(folder, ticket):
             yield folder, Held(MISSING)
             return
@@ -250,6 +301,13 @@ class Gifts:
             self._told.add((report.site, cause))
             site = self._sites.by_number[report.site]
             self._link.on_notice(f"{site.name} ({site.file}:{site.line}) {text}")
+
+    def _read_once(self, report: Report, path: str, trouble: str) -> JobStopped:
+        site = self._sites.by_number[report.site]
+        return JobStopped(
+            f"the task {site.name}, called at {site.file}:{site.line}, has a library that reads"
+            f" {shown(path)} only once, and {trouble}"
+        )
 
     def _refusal(self, report: Report, path: str, why: str) -> JobStopped:
         site = self._sites.by_number[report.site]

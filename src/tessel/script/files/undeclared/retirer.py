@@ -102,6 +102,13 @@ class Retirer:
                 self._link.tell(Retired(self._link.settled))
                 self._changed.notify()
 
+    def later_reports(self) -> list[Report]:
+        """Return those that wait behind the task whose turn it is, with their tickets' data."""
+        with self._changed:
+            rest = self._first(_AHEAD_TASKS, _AHEAD_FETCHES, _AHEAD_BYTES)[1:]
+        self._load(rest)
+        return [task.report for task in rest if task.uses is not None]
+
     def close(self) -> None:
         with self._changed:
             self._is_closed = True
@@ -221,6 +228,9 @@ class Retirer:
                     return count, []
                 if stale := self._gifts.standing(task, stale):
                     return 0, stale
+            for read in task.uses.reads:
+                if read.is_kept:
+                    self._gifts.note_kept(task.report, read)
             residue = read_report(task.report.data).residue
             if residue and not self.judge.accepts(task.report, residue):
                 return count, []

@@ -1,0 +1,105 @@
+"""A file that a library reads once in each process counts for every call that it serves."""
+
+import pytest
+
+from tests.support.cases import with_imports
+from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
+
+LIBRARIES = {
+    "import": """
+        VALUE = open("settings").read()
+        def value(): return VALUE
+    """,
+    "global": """
+        found = None
+        def value():
+            global found
+            found = found or open("settings").read()
+            return found
+    """,
+    "cache": """
+        import functools
+        @functools.cache
+        def value(): return open("settings").read()
+    """,
+    "object": """
+        class Settings:
+            def __init__(self): self.table = {}
+            def value(self):
+                if not self.table:
+                    self.table["value"] = open("settings").read()
+                return self.table["value"]
+        settings = Settings()
+        value = settings.value
+    """,
+}
+MEMBER = """
+sys.path.append(os.path.abspath("site-packages"))
+@task
+def member(m):
+    import climate
+    return climate.value()
+"""
+ENSEMBLE = "print(set(sync([member(m) for m in range(40)])))\n"
+
+
+def files_of(library, source):
+    return {
+        SCRIPT: with_imports(source),
+        "site-packages/climate.py": LIBRARIES[library],
+        "settings": "1",
+    }
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_an_earlier_task_writes_it(library, cluster, tmp_path):
+    tune = '@task\ndef tune():\n    time.sleep(0.5), Path("settings").write_text("2")\ntune()\n'
+    files = files_of(library, MEMBER + tune + ENSEMBLE)
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
+
+
+AT_THE_TOP = MEMBER.replace("    import climate\n", "").replace("@task", "import climate\n@task")
+
+
+@pytest.mark.parametrize(
+    ("library", "member"),
+    [("import", MEMBER), ("global", AT_THE_TOP)],
+    ids=["in-the-task", "later"],
+)
+def test_it_changes_between_runs(library, member, cluster, tmp_path):
+    write_files(tmp_path, files_of(library, member + ENSEMBLE))
+    for value, is_changed in ("1", True), ("2", True), ("2", False):
+        write_files(tmp_path, {"settings": value})
+        outcome = cluster.runner.run(tmp_path, options=["--reuse"])
+        assert outcome.stdout == f"{ {value} }\n", outcome
+        assert is_changed or outcome.report["executed"] == 0
+
+
+@pytest.mark.parametrize("top", ["", "import matplotlib"])
+def test_a_matplotlibrc_changes_between_runs(top, cluster, tmp_path):
+    member = (
+        "@task\ndef member(m):\n    import matplotlib\n    return matplotlib.rcParams['font.size']"
+    )
+    write_files(tmp_path, {SCRIPT: with_imports(f"{top}\n{member}\n{ENSEMBLE}")})
+    for size in 10.0, 11.0, 12.0:
+        assert cluster.runner.run(tmp_path, options=["--reuse"]).stdout == f"{ {size} }\n"
+        write_files(tmp_path, {"matplotlibrc": f"font.size: {size + 1}"})
+
+
+def test_a_change_that_the_library_would_miss_is_refused(cluster, tmp_path):
+    source = MEMBER + ENSEMBLE + 'Path("settings").write_text("2")\n' + ENSEMBLE
+    write_files(tmp_path, files_of("global", source))
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.stdout == "{'1'}\n" and "reads settings only once" in outcome.stderr, outcome
+
+
+@pytest.mark.parametrize("variable", ["PYTHONPATH", "UNUSED"])
+def test_the_scripts_own_import_is_not_taken_from_another_run(variable, cluster, tmp_path):
+    write_files(tmp_path, files_of("import", AT_THE_TOP + ENSEMBLE))
+    how = {"options": ["--reuse"], "env": {variable: f"{tmp_path}/site-packages"}}
+    assert cluster.runner.run(tmp_path, **how).stdout == "{'1'}\n"
+    write_files(tmp_path, {"settings": "2"})
+    outcome = cluster.runner.run(tmp_path, **how)
+    assert not outcome.stdout and "settings only once" in outcome.stderr, outcome
+    how["options"].append("--fresh")
+    assert cluster.runner.run(tmp_path, **how).stdout == "{'2'}\n"
