@@ -131,6 +131,17 @@ SCRIPTS = {
         for n in 0, 1:
             clear(values, n)
     """,
+    "arrays-whose-address-was-only-used": """
+        import ctypes, scipy.linalg
+        @task
+        def step(state: ReadWrite[np.ndarray], n):
+            meet(n)
+        for n in 0, 1:
+            state = np.eye(3)
+            ctypes.memset(state.ctypes.data, 0, 8)
+            print(scipy.linalg.eigvalsh(state))
+            step(state, n)
+    """,
     "write-after-write": """
         @task
         def write(values: Write[np.ndarray], path: WriteFile, folder: WriteDir, n):

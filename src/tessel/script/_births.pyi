@@ -15,12 +15,20 @@ def living(address: int, /) -> Any:
 def watch_apart(cls: type, present: list[Any], /) -> None:
     """Have `living_apart` give a class's instances: those in the list, and all new ones.
 
-    If the class has its own allocator, that must take its memory from Python's.
+    A base must come before its subclass.
     """
 
 def living_apart() -> list[Any]: ...
-def shares_its_keys(table: object, /) -> bool:
-    """Say whether this is a dict that is, or was copied from, an ordinary object's `__dict__`."""
+def watch_arrays(cls: type, /) -> None:
+    """Have arrays note who takes their address, and list their `.flat` apart. Then `watch`."""
 
-def lies_in_an_object(table: object, /) -> bool:
-    """Say whether this is a `__dict__` whose values its object holds, hiding it from a search."""
+def is_exposed(array: object, /) -> bool:
+    """Say whether the address of an array that is no view of another may be kept somewhere."""
+
+def is_numbered(array: object, /) -> bool:
+    """Say whether the address of such an array has ever been given out as an integer."""
+
+def take_exposed() -> list[Any]:
+    """Return the living arrays that are exposed. They are then so no longer."""
+
+def expose_again(array: object, /) -> None: ...

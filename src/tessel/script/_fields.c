@@ -2,19 +2,7 @@
  *
  * The first write to an array asks for these dozens of times.
  */
-#include <Python.h>
-
-/* The start of NumPy's `PyArrayObject`, which `native.self_test_arrays` checks. */
-typedef struct {
-    PyObject_HEAD
-    char *data;
-    int dimensions;
-    Py_ssize_t *shape, *strides;
-    PyObject *base, *dtype;
-    int flags;
-} Array;
-
-#define WRITEABLE 0x400
+#include "_internals.h"
 
 static PyObject *real_types;
 

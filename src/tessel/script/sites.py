@@ -33,8 +33,7 @@ class Site:
         self.function: object = None  #: What it called last.
         self.after_call: Callable[[], None] | None = None  #: See `script.ambient.leftovers`.
         self._waits = 0
-        self.most_references = 0  #: To any written container so far; see `script.renaming.escapes`.
-        self.times_lent = 0
+        self.times_lent = 0  #: See `script.renaming.escapes`.
         self.has_escapes = False
 
     def __str__(self) -> str:

@@ -248,13 +248,18 @@ class Submitter:
     ) -> Submitted:
         aliased: list[object] | None = None  # Once known to be: the read arguments involved.
         given, slots = form.shape.spread(args, kwargs), dict[int | str, object](form.slots)
+        must_wait = False
         while True:
             try:
                 try:
                     ticket, plan = self._try_plan(form, site, given, slots, aliased)
                 finally:
                     self._reader.end_call()
-                return ticket, plan.items, self._rename(plan, ticket, form, site, given)
+                return (
+                    ticket,
+                    plan.items,
+                    self._rename(plan, ticket, form, site, given) or must_wait,
+                )
             except UnusualPaths:
                 for key, slot in slots.items():
                     given[key], slots[key] = take_apart(given[key], slot, self._files.plain)
@@ -266,7 +271,8 @@ class Submitter:
                 self._waiter.release(need.instances)
             except NeedsCell as need:
                 # An accumulator gets onto the cluster by a task that writes it and changes nothing.
-                self._submit_with_plan(self._empty_replay, site, (need.instance,), {})
+                *_, waits = self._submit_with_plan(self._empty_replay, site, (need.instance,), {})
+                must_wait |= waits
                 self.replays.begin(cell_of(self._objects.held[id(need.instance)]))
             except Aliased as need:
                 aliased = [*(aliased or ()), *need.readers]

@@ -157,6 +157,19 @@ def blocks_of(objects: list[Any]) -> bytes:
     return _survey.follow(_insides(objects), _heap_start(), _DEPTH, _MOST_WORDS)
 
 
+def all_memory(objects: list[Any], more: Iterable[Span], but: Collection[str]) -> bytes:
+    """Copy these, the variables of all packages but some, and the blocks that they lead to."""
+    found = (
+        spans
+        for path, spans in _survey.libraries()
+        if _package_of_library(path) not in (None, *but)
+    )
+    variables = pack(span for each in found for span in unpack(each) if span[1] <= _MOST_VARIABLES)
+    insides = _survey.insides(objects, ctypes.Array.__mro__[1])
+    roots = variables + insides + pack(more)
+    return _survey.copy(_survey.follow(roots, _heap_start(), _DEPTH, _MOST_WORDS))
+
+
 def _insides(objects: list[Any]) -> bytes:
     return _survey.insides(objects, _random.Random)
 

@@ -15,7 +15,7 @@ from tessel.script import native
 from tessel.script.checking.findings import Findings
 from tessel.script.containers import Search
 from tessel.script.gating import sources
-from tessel.script.renaming.escapes import has_attributes
+from tessel.script.renaming.pointers import point_into
 from tessel.script.renaming.trap import Traps, disarm
 from tessel.values.members import mutable_objects
 from tessel.values.modules import is_tessel_file
@@ -38,7 +38,7 @@ class Unsynced:
 
     def add(self, item: object, writer: str) -> None:
         # An object reads its `__dict__` without asking, so that must keep its type.
-        if not has_attributes([item], in_full=True):
+        if not (type(item) is dict and point_into([item])):
             self._objects[id(item)] = item, writer
 
     def arm(self) -> None:

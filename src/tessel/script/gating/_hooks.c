@@ -23,8 +23,21 @@ static PyObject *unless_holding(Hook *hook, PyObject *item) {
     return holds < 0 ? NULL : holds ? ask(hook->name, item) : Py_NewRef(item);
 }
 
+/* Say whether the running function returns to a library that the user's code has called. */
+static int is_called_back(void) {
+    PyFrameObject *caller = PyFrame_GetBack(PyEval_GetFrame());
+    PyObject *names = caller ? PyFrame_GetGlobals(caller) : NULL;
+    int is_so = names && (caller == exposure->caller() || !is_gated(names));
+    Py_XDECREF(names);
+    Py_XDECREF(caller);
+    return is_so;
+}
+
 /* For what leaves a function. Only a consumer that is not the user's own code needs values. */
 static PyObject *unless_leaving(Hook *hook, PyObject *item) {
+    if (exposure->caller() != NULL && is_called_back()) {
+        hand_over(item);
+    }
     int holds = may_hold(item, hook->wanted, hook->entered, 32);
     PyFrameObject *running = holds > 0 ? PyEval_GetFrame() : NULL;
     if (running == NULL) {
@@ -96,6 +109,12 @@ static PyObject *callee(Hook *hook, PyObject *function) {
     return manner < 0 ? NULL : manner ? new_call(function, manner | hook->wanted) : Py_NewRef(function);
 }
 
+/* For a call with only numbers, which needs no check. A library may still make arrays in it. */
+static PyObject *entrant(Hook *hook, PyObject *function) {
+    int manner = manner_of(function);
+    return manner < 0 ? NULL : manner & FOREIGN ? new_call(function, FOREIGN) : Py_NewRef(function);
+}
+
 static PyObject *apply(Hook *hook, PyObject *item) { return hook->apply(hook, item); }
 
 /* Libraries that send a function to another process pickle its constants. */
@@ -131,6 +150,7 @@ static Hook hooks[] = {
     HOOK("target", target),
     HOOK("updated", updated),
     HOOK("callee", callee, 0),
+    HOOK("entrant", entrant),
     HOOK("inquirer", callee, ALWAYS),
 };
 
@@ -183,7 +203,7 @@ PyMODINIT_FUNC PyInit__hooks(void) {
     int failed = module == NULL || PyModule_AddType(module, &HookType) < 0 || ADD(FUTURE) ||
                  ADD(TRAP) || ADD(TEXT) || ADD(CONTAINER) || ADD(OBJECT) || ADD(ITERATOR) ||
                  ADD(DEFINITION) || ADD(OTHER) || ADD(KEEPS_FUTURES) || ADD(SEQUENCE) ||
-                 ADD(JOINS) || ADD(ALWAYS) || ADD(EXHAUSTS);
+                 ADD(JOINS) || ADD(ALWAYS) || ADD(EXHAUSTS) || ADD(FOREIGN);
     for (size_t at = 0; !failed && at < Py_ARRAY_LENGTH(hooks); at++) {
         failed = PyModule_AddObjectRef(module, hooks[at].name, (PyObject *)&hooks[at]) < 0;
     }

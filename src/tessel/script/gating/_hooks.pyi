@@ -19,6 +19,7 @@ SEQUENCE: int
 JOINS: int
 ALWAYS: int
 EXHAUSTS: int
+FOREIGN: int
 
 def forget(_: object, /) -> None:
     """Forget all facts, since an address that one was kept by may be used again."""

@@ -21,6 +21,8 @@ enum {
     /* Only for callables. */
     ALWAYS = 1 << 11,
     EXHAUSTS = 1 << 12,
+    /* For both: it is an installed library's, and so may keep an array's address. */
+    FOREIGN = 1 << 13,
 
     STAND_IN = FUTURE | TRAP,
     ENTERED = CONTAINER | OBJECT,

@@ -5,13 +5,44 @@
 #include <Python.h>
 #include <stddef.h>
 
+#include "../_exposure.h"
+
 static PyObject *marker, *func_name, *partial_class;
+static Exposure *exposure;
 
 static PyObject *ask_gate(const char *name, PyObject *const *args, size_t count) {
     return call_python("tessel.script.gating.gate", name, args, count);
 }
 
 static inline int is_gated(PyObject *names) { return PyDict_Contains(names, marker) > 0; }
+
+/* What a library is given ------------------------------------------------------------------- */
+
+#define STEPS_IN_LIBRARY 2048 /* Its objects may lead to the whole heap. */
+
+static int expose_inside(PyObject *item, void *argument) {
+    Search *search = argument;
+    if (--search->steps < 0 || PyFloat_CheckExact(item) || exposure->expose(item) ||
+        !PyObject_IS_GC(item) || search->depth == MAX_DEPTH || PyType_Check(item) ||
+        PyModule_Check(item) || PyFunction_Check(item)) {
+        return search->steps < 0;
+    }
+    Search inner = {.entered = search->entered, .depth = search->depth + 1, .steps = search->steps};
+    int is_plain = PyDict_CheckExact(item) || PyList_CheckExact(item) || PyTuple_CheckExact(item);
+    int kind = is_plain ? CONTAINER : recall(&of_classes, Py_TYPE(item));
+    if (inner.entered && (kind < 0 || !(kind & ENTERED))) {
+        inner.entered = 0;
+        inner.steps = Py_MIN(inner.steps, STEPS_IN_LIBRARY);
+    }
+    search->steps -= inner.steps;
+    Py_TYPE(item)->tp_traverse(item, expose_inside, &inner);
+    search->steps += inner.steps;
+    return 0;
+}
+
+static void hand_over(PyObject *item) {
+    expose_inside(item, &(Search){.entered = ENTERED, .steps = MANY_STEPS >> 4});
+}
 
 /* Operators ---------------------------------------------------------------------------------- */
 
@@ -71,10 +102,16 @@ static int store(Target *self, PyObject *key, PyObject *item, objobjargproc put,
     int holds = kind < 0               ? -1
                 : kind & KEEPS_FUTURES ? 0
                                        : may_hold(item, STAND_IN, ENTERED, MANY_STEPS);
+    if (holds == 0 && kind & FOREIGN) {
+        hand_over(item);
+    }
     if (holds <= 0) {
         return holds < 0 ? -1 : put(self->container, key, item);
     }
     PyObject *done = ask_gate(slow, (PyObject *[]){self->container, key, item}, 3);
+    if (kind & FOREIGN) {
+        hand_over(item);
+    }
     Py_XDECREF(done);
     return done ? 0 : -1;
 }
@@ -205,12 +242,15 @@ static int manner_of(PyObject *function) {
         PyObject *inner = PyObject_GetAttr(function, func_name);
         int manner = inner ? manner_of(inner) : -1;
         Py_XDECREF(inner);
-        return manner > 0 ? LIBRARY : manner;
+        return manner > 0 ? LIBRARY | (manner & FOREIGN) : manner;
     } else if (Py_TYPE(function)->tp_call == NULL) {
         return 0;
     } else {
         int kind = kind_of(function);
-        return kind < 0 ? -1 : kind & FUTURE ? ALWAYS : kind & KEEPS_FUTURES ? 0 : LIBRARY;
+        return kind < 0               ? -1
+               : kind & FUTURE        ? ALWAYS
+               : kind & KEEPS_FUTURES ? 0
+                                      : LIBRARY | (kind & FOREIGN);
     }
     int manner = recall(&of_callables, key);
     if (manner < 0 && at_least >= 0) {
@@ -278,9 +318,17 @@ static PyObject *call_checked(Call *self, PyObject *const *args, size_t flags, P
         flags = count;
     }
     int needs = Py_IsInitialized() ? needs_gate(self->manner, args, all) : 0;
+    void *outer = self->manner & FOREIGN && needs >= 0 ? exposure->enter() : NULL;
     PyObject *result = needs < 0 ? NULL
                        : needs   ? call_prepared(self->function, args, all, names)
                                  : PyObject_Vectorcall(self->function, args, flags, names);
+    if (self->manner & FOREIGN && needs >= 0) { /* Only now is no argument a stand-in. */
+        hand_over(self->function);
+        for (Py_ssize_t at = 0; at < all; at++) {
+            hand_over(args[at]);
+        }
+        exposure->leave(outer, result);
+    }
     Py_XDECREF(items);
     return result;
 }
@@ -322,7 +370,9 @@ static int prepare_relays(void) {
     marker = PyUnicode_InternFromString("__tessel__");
     func_name = PyUnicode_InternFromString("func");
     partial_class = import_from("functools", "partial");
-    int is_ready = marker && func_name && partial_class &&
+    PyObject *capsule = import_from("tessel.script._births", EXPOSURE_CAPSULE);
+    exposure = capsule ? PyCapsule_GetPointer(capsule, EXPOSURE_CAPSULE) : NULL;
+    int is_ready = exposure && marker && func_name && partial_class &&
                    PyType_Ready(&TargetType) == 0 && PyType_Ready(&ItemsType) == 0 &&
                    PyType_Ready(&CallType) == 0;
     return is_ready ? 0 : -1;

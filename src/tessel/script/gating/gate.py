@@ -22,7 +22,7 @@ from typing import TYPE_CHECKING, Any
 from tessel.script import applying, engine, native
 from tessel.script.future import Future, is_settled, pending_version
 from tessel.script.future import value_of as known
-from tessel.script.gating import _hooks, addresses, kinds, loader, notices, originals, text
+from tessel.script.gating import _hooks, kinds, loader, notices, originals, text
 from tessel.script.gating._hooks import holds_stand_ins
 from tessel.script.gating.syntax import NAME
 from tessel.script.lifting.path_table import ROWS
@@ -225,7 +225,7 @@ def _before_resize(function: Any, kwargs: dict[str, Any]) -> None:
     """NumPy refuses an array that anything else refers to."""
     if kinds.package_of(function) != "numpy":
         return
-    addresses.forget(owner := function.__self__)
+    owner = function.__self__
     if _waiter is not None:
         _waiter.aliases.forget(owner)
     # From 3.14 it counts the bound method too. The others are `owner` and the user's name.

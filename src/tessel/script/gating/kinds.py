@@ -4,6 +4,7 @@
 """
 
 import bisect
+import builtins
 import collections
 import contextlib
 import functools
@@ -19,6 +20,7 @@ import weakref
 from typing import Any
 
 from tessel.script import applying, containers, native
+from tessel.script.ambient.installed import hooks as library_hooks
 from tessel.script.future import Future
 from tessel.script.gating import _hooks
 from tessel.script.gating._hooks import (
@@ -26,6 +28,7 @@ from tessel.script.gating._hooks import (
     CONTAINER,
     DEFINITION,
     EXHAUSTS,
+    FOREIGN,
     FUTURE,
     ITERATOR,
     JOINS,
@@ -84,6 +87,9 @@ _MANNERS |= dict.fromkeys(TEMPORARY, ALWAYS)
 _UNAUDITED = {"ctypes", "sqlite3", "_sqlite3", "dbm", "multiprocessing", "concurrent"}
 #: NumPy's other functions take text only for such things as a dtype.
 _NUMPYS_FILES = re.compile("load|save|file|dump|txt|regex|memmap|open|apply|source|vector|__", re.I)
+#: These keep an array's address only in ways that arrays themselves hear of.
+_KNOWN_PACKAGES = sys.stdlib_module_names | {"numpy", "tessel"}
+_PYTHONS_CLASSES = frozenset(map(id, (*vars(builtins).values(), *vars(types).values())))
 _OS_WRAPPERS = "tessel.script.files.hooks"
 _FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.BuiltinFunctionType
 _watched: dict[int, weakref.ref[Any]] = {}
@@ -95,6 +101,8 @@ def of_class(cls: type) -> int:
     kind = _kind(cls)
     if keeps_futures(cls):
         kind |= KEEPS_FUTURES | JOINS
+    elif _is_foreign_class(cls):
+        kind |= FOREIGN
     if cls is list or cls is tuple:
         kind |= SEQUENCE | JOINS
     return kind | JOINS if cls is int else kind
@@ -134,7 +142,28 @@ def of_callable(function: Any) -> int:
     is_wrapper = cls is _FUNCTION and function.__closure__ is not None
     paths = TEXT if is_wrapper or may_open_files(function) else 0
     takes_functions = package == "numba" or applying.is_applier(function)
-    return _LIBRARY | paths | (DEFINITION if takes_functions else 0)
+    foreign = FOREIGN if _is_foreign(function, package) else 0
+    return _LIBRARY | paths | foreign | (DEFINITION if takes_functions else 0)
+
+
+def _is_foreign(function: Any, package: str) -> bool:
+    """Say whether a call may lead to compiled code other than Python's and NumPy's."""
+    if is_builtin(function) and not function.__module__:
+        owner = function.__self__
+        return owner is None or _is_foreign_class(
+            owner if issubclass(type(owner), type) else type(owner)
+        )
+    if issubclass(type(function), type):
+        return _is_foreign_class(function)
+    return package not in _KNOWN_PACKAGES
+
+
+def _is_foreign_class(cls: type) -> bool:
+    if cls is library_hooks._Owner:  # It passes an assignment on to a library.
+        return True
+    if (package := containers.module_of(cls).partition(".")[0]) == "builtins":
+        return id(cls) not in _PYTHONS_CLASSES  # It may only have failed to name its module.
+    return package not in _KNOWN_PACKAGES
 
 
 def _is_plain_method(name: str, owner: type) -> bool:

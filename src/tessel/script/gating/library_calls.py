@@ -4,7 +4,6 @@
     old = library.set_x(a)      old = for_effect(library.set_x, library)(a)
     with library.f(a):          with entering(for_block(library.f, library)(a)):
     library.f().x = a           assigning(for_value(library.f, library)(), library).x = a
-    t = library.f(a)            t = for_loan(library.f, library)(a)
     @library.f(a)               @decorating(for_decorator(library.f, library)(a)), in `notices`
 
 This only says where to look. What a statement did is observed.
@@ -39,7 +38,6 @@ class Places:
         self._find_effects(nodes, is_whole)
         self._find_blocks(nodes)
         self._find_passed(nodes)
-        self._find_loans()
         for node in nodes:
             for decorator in getattr(node, "decorator_list", ()):
                 self._note(decorator, "for_decorator")
@@ -135,13 +133,6 @@ class Places:
                     has_attribute = any(isinstance(part, ast.Attribute) for part in chain(node))
                     if has_attribute and not self._root(node) and _first_name(node) in names:
                         self._targets.append((node, "assigning_passed", _first_name(node)))
-
-    def _find_loans(self) -> None:
-        for _, value, _ in self._named:
-            for call in (part for part in chain(value) if isinstance(part, ast.Call)):
-                root, is_plain = _first_name(call), all(type(a) is ast.Constant for a in call.args)
-                if root in self._imported and not (is_plain or _gets(call)):
-                    self._calls.setdefault(call, ("for_loan", root))
 
     def _note(self, node: ast.expr, hook: str) -> None:
         """A later hook takes the place of an earlier one, but for that of a mere value."""

@@ -18,7 +18,6 @@ from tessel.script.ambient.installed import hooks as library_hooks
 from tessel.script.files.hooks import unwatched
 from tessel.script.gating import (
     _hooks,
-    addresses,
     code_cache,
     empties,
     library_calls,
@@ -31,6 +30,7 @@ from tessel.script.gating.originals import FUTURE_FLAGS
 from tessel.script.gating.path_flow import asks_times
 from tessel.script.gating.rewrite import rewrite
 from tessel.script.gating.syntax import NAME, hook_name, imported_names
+from tessel.script.renaming.pointers import watch_dicts
 from tessel.values import after_import, hooks
 from tessel.values.modules import is_user_module
 
@@ -42,7 +42,6 @@ has_script = False
 def put_hooks(tree: ast.AST, imported: Collection[str], module: ast.Module | None = None) -> None:
     """Rewrite a tree in place. Its compiled code then needs `bind`."""
     places = library_calls.Places(tree, imported, is_whole=module is not None)
-    addresses.add_hooks(tree)
     empties.add_hooks(tree, imported)
     notices.add_notices(tree, imported)
     looks.add_looks(tree, imported)
@@ -62,7 +61,7 @@ def _bound(constant: object) -> object:
     name = hook_name(constant)
     if name is None:
         return constant
-    homes = _hooks, notices, looks, addresses, empties, library_hooks
+    homes = _hooks, notices, looks, empties, library_hooks
     return next(vars(home)[name] for home in homes if name in vars(home))
 
 
@@ -153,6 +152,7 @@ def gate_imports() -> None:
     finders: list[Any] = sys.meta_path
     finders.insert(finders.index(importlib.machinery.PathFinder), _Finder())
     importlib.machinery.SourceFileLoader.create_module = _gate_loader  # type: ignore[method-assign,assignment]
+    watch_dicts()
     after_import.once("numpy", _begin_census)
 
 

@@ -3,6 +3,7 @@
 Each change passes a value through a hook of `_hooks`:
 
     f(a, b)            callee[f](a, b)
+    f(1)               entrant[f](1)
     a + b              pair[a:b] + -pair
     a += b             a += beside[a:b]
     x[i] = a           target[x][i] = a
@@ -119,14 +120,15 @@ class _Rules:
     def Call(self, node: ast.Call) -> None:
         name = getattr(node.func, "attr", "") or getattr(node.func, "id", "")
         values = [*node.args, *(keyword.value for keyword in node.keywords)]
-        # Text may be a path.
-        if isinstance(node.func, Placeholder) or (
-            name != "resize" and name not in CALLED_BARE and all(map(self._is_number, values))
-        ):
+        if isinstance(node.func, Placeholder):
             return
+        hook = "inquirer" if name in _INQUIRERS else "callee"
+        # Text may be a path.
+        if name != "resize" and name not in CALLED_BARE and all(map(self._is_number, values)):
+            hook = "entrant"
         if isinstance(node.func, ast.Attribute):
             self._move_to_name(node, node.func)
-        node.func = hooked("inquirer" if name in _INQUIRERS else "callee", node.func)
+        node.func = hooked(hook, node.func)
 
     def _move_to_name(self, call: ast.Call, method: ast.Attribute) -> None:
         """The compiler puts the call of a method on the line of its name, so do the same."""

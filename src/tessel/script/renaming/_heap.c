@@ -7,8 +7,9 @@
 #include <Python.h>
 
 #include "../../_common.h"
+#include "../_internals.h"
 
-static PyObject *get_objects, *get_referents, *current_frames;
+static PyObject *get_objects, *get_referents, *current_frames, *namespace_class;
 
 /* When a trace function returns, Python unbinds each variable that its frame's copy lacks. */
 static int is_any_thread_tracing(void) {
@@ -80,6 +81,94 @@ static PyObject *referents(PyObject *module, PyObject *unused) {
         PyGC_Enable();
     }
     return found;
+}
+
+static PyObject *running(PyObject *module, PyObject *unused) {
+    int was_enabled = PyGC_Disable();
+    PyObject *found = PyList_New(0);
+    if (found != NULL && add_running(found) < 0) {
+        Py_CLEAR(found);
+    }
+    if (was_enabled) {
+        PyGC_Enable();
+    }
+    return found;
+}
+
+static int add_if_untracked(PyObject *item, void *found) {
+    if (PyUnicode_CheckExact(item) || PyLong_Check(item) || PyFloat_Check(item) ||
+        PyCode_Check(item) || PyType_Check(item) || item == Py_None || PyObject_GC_IsTracked(item)) {
+        return 0;
+    }
+    if (!PyDict_CheckExact(item) && !PyTuple_CheckExact(item)) {
+        return PyList_Append(found, item);
+    }
+    if (Py_EnterRecursiveCall("")) {
+        PyErr_Clear();
+        return 0;
+    }
+    int status = Py_TYPE(item)->tp_traverse(item, add_if_untracked, found);
+    Py_LeaveRecursiveCall();
+    return status;
+}
+
+static PyObject *unusual_objects(PyObject *module, PyObject *unused) {
+    int was_enabled = PyGC_Disable();
+    PyObject *variables = running(module, NULL);
+    PyObject *holders = variables ? PyObject_CallNoArgs(get_objects) : NULL;
+    PyObject *found = holders ? PyList_New(0) : NULL;
+    for (Py_ssize_t at = 0; found != NULL && at < PyList_GET_SIZE(holders); at++) {
+        PyObject *item = PyList_GET_ITEM(holders, at);
+        int is_usual = PyTuple_Check(item) || PyDict_CheckExact(item) || PyList_CheckExact(item) ||
+                       PyFunction_Check(item) || PyCell_Check(item) || PyType_Check(item) ||
+                       PyWeakref_CheckRefExact(item) || PyCFunction_CheckExact(item);
+        if ((!is_usual && PyList_Append(found, item) < 0) ||
+            Py_TYPE(item)->tp_traverse(item, add_if_untracked, found) < 0) {
+            Py_CLEAR(found);
+        }
+    }
+    Py_XDECREF(holders);
+    Py_XDECREF(variables);
+    if (was_enabled) {
+        PyGC_Enable();
+    }
+    return found;
+}
+
+static PyObject *owners;
+
+static int note_owner(PyObject *owner, PyObject *names) {
+    int was_enabled = PyGC_Disable();
+    PyObject *key = PyLong_FromVoidPtr(names);
+    PyObject *reference = PyType_SUPPORTS_WEAKREFS(Py_TYPE(owner)) ? PyWeakref_NewRef(owner, NULL)
+                                                                   : Py_NewRef(Py_None);
+    int status = key && reference ? PyDict_SetItem(owners, key, reference) : -1;
+    Py_XDECREF(key);
+    Py_XDECREF(reference);
+    if (was_enabled) {
+        PyGC_Enable();
+    }
+    return status;
+}
+
+static PyObject *get_dict(PyObject *owner, void *usual) {
+    PyObject *names = get_as_usual(owner, usual);
+    if (names != NULL && note_owner(owner, names) < 0) {
+        Py_CLEAR(names);
+    }
+    return names;
+}
+
+static int set_dict(PyObject *owner, PyObject *names, void *usual) {
+    return set_as_usual(owner, names, usual) < 0 ? -1 : names ? note_owner(owner, names) : 0;
+}
+
+static PyObject *watch_dicts_of(PyObject *module, PyObject *cls) {
+    return intercept_attribute(cls, "__dict__", get_dict, set_dict) ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *note_dict_of(PyObject *module, PyObject *owner) {
+    return get_dict(owner, &(PyGetSetDef){.get = PyObject_GenericGetDict});
 }
 
 static PyObject *all_but_tuples(PyObject *module, PyObject *args) {
@@ -180,7 +269,9 @@ static PyObject *on_collection(PyObject *module, PyObject *args) {
     int status = 0, is_full = generation != NULL && PyLong_AsLong(generation) == 2;
     for (Py_ssize_t at = 0; status == 0 && at < PyList_GET_SIZE(young); at++) {
         PyObject *item = PyList_GET_ITEM(young, at);
-        if (may_be_pointer(item)) { /* A full collection must find all the garbage. */
+        if (PyModule_Check(item) || PyObject_TypeCheck(item, (PyTypeObject *)namespace_class)) {
+            status = Py_TYPE(item)->tp_traverse(item, add_target, NULL);
+        } else if (may_be_pointer(item)) { /* A full collection must find all the garbage. */
             status = is_full ? Py_TYPE(item)->tp_traverse(item, add_target, NULL)
                              : PyList_Append(recent, item);
         }
@@ -194,6 +285,10 @@ static PyMethodDef functions[] = {
     {"on_collection", on_collection, METH_VARARGS},
     {"let_go", let_go, METH_NOARGS},
     {"referents", referents, METH_NOARGS},
+    {"running", running, METH_NOARGS},
+    {"unusual_objects", unusual_objects, METH_NOARGS},
+    {"watch_dicts_of", watch_dicts_of, METH_O},
+    {"note_dict_of", note_dict_of, METH_O},
     {"all_but_tuples", all_but_tuples, METH_VARARGS},
     {NULL},
 };
@@ -206,11 +301,13 @@ PyMODINIT_FUNC PyInit__heap(void) {
     if (!(get_objects = import_from("gc", "get_objects")) ||
         !(get_referents = import_from("gc", "get_referents")) ||
         !(current_frames = import_from("sys", "_current_frames")) || !(recent = PyList_New(0)) ||
-        !(targets = PySet_New(NULL))) {
+        !(namespace_class = import_from("types", "SimpleNamespace")) ||
+        !(targets = PySet_New(NULL)) || !(owners = PyDict_New())) {
         return NULL;
     }
     PyObject *module = PyModule_Create(&definition);
-    if (module != NULL && PyModule_AddObjectRef(module, "targets", targets) < 0) {
+    if (module != NULL && (PyModule_AddObjectRef(module, "targets", targets) < 0 ||
+                           PyModule_AddObjectRef(module, "owners", owners) < 0)) {
         Py_CLEAR(module);
     }
     return module;

@@ -25,3 +25,18 @@ def referents() -> list[Any]:
 
 def all_but_tuples(generation: int | None = None, /) -> list[Any]:
     """Do as `gc.get_objects`, leaving out tuples."""
+
+def running() -> list[Any]:
+    """Return the variables of running functions."""
+
+def unusual_objects() -> list[Any]:
+    """Return all objects, but for those of Python's commonest classes. Some come several times."""
+
+#: By the id of a dict, the object whose `__dict__` it is or was. None if that allows no reference.
+owners: dict[int, Callable[[], Any] | None]
+
+def watch_dicts_of(cls: type, /) -> None:
+    """Have each use of `__dict__` noted in `owners`, for all classes that have it in this way."""
+
+def note_dict_of(owner: object, /) -> dict[str, Any]:
+    """Return an object's `__dict__` without running its code, and note it."""

@@ -18,6 +18,8 @@ from tessel.script import _births, native
 from tessel.script.renaming import _heap, pointers
 
 _SLACK = 1000
+#: These point straight into arrays, and the collector does not know them either.
+_POINTING = np.void, np.record, np.nditer, np.flatiter, np.broadcast
 
 
 def owner_of(array: Any) -> Any:
@@ -44,6 +46,10 @@ class Census:
         # By an owner's id. Some of the views are dead, and other arrays may have their addresses.
         self._views: dict[int, set[int]] = {}
         self._room = _SLACK  # How many more may be filed before the dead ones are dropped.
+        present = search_heap({*_POINTING})
+        for cls in _POINTING:
+            _births.watch_apart(cls, present)
+        _births.watch_arrays(np.ndarray)
         self._watch_new_classes()
 
         def on_new_class(cls: Any, /, **options: Any) -> None:
@@ -51,7 +57,7 @@ class Census:
                 self._watched.add(cls)
             super(np.ndarray, cls).__init_subclass__(**options)  # type: ignore[misc]
 
-        set_on_arrays("__init_subclass__", classmethod(on_new_class))
+        _set_on_arrays("__init_subclass__", classmethod(on_new_class))
 
     def take_views(self, owner: object) -> list[Any]:
         """Return the live views of `owner`'s memory that are new or were given back."""
@@ -63,6 +69,12 @@ class Census:
         if self._unwatched:
             views += search_heap(self._unwatched)
         return [view for view in views if view is not None and owner_of(view) is owner]
+
+    def peek_views(self, owner: object) -> list[Any]:
+        views = self.take_views(owner)
+        for view in views:
+            self.file(view, owner)
+        return views
 
     def file(self, view: object, owner: object) -> None:
         """Have the next `take_views` of this owner return the view, if it still lives."""
@@ -96,7 +108,7 @@ class Census:
 census = functools.cache(Census)
 
 
-def set_on_arrays(name: str, attribute: object) -> None:
+def _set_on_arrays(name: str, attribute: object) -> None:
     """Set an attribute of `np.ndarray` itself, which Python refuses to do."""
     (names,) = gc.get_referents(vars(np.ndarray))
     names[name] = attribute

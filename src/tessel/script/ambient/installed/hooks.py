@@ -5,7 +5,6 @@ Each gets the root of its expression, if that is an imported name or a parameter
 
 import functools
 import inspect
-import itertools
 import operator
 import sys
 import types
@@ -17,7 +16,7 @@ from tessel.ambient.installed import _around, packages, ways
 from tessel.ambient.installed.steps import ENTER
 from tessel.script.ambient.installed import history, watching
 from tessel.script.ambient.installed.watching import Call, Callee, Origin, Watch
-from tessel.script.gating import _hooks, addresses
+from tessel.script.gating import _hooks
 from tessel.values.errors import CannotTravel
 
 _METHODS = types.MethodType, types.BuiltinMethodType
@@ -93,28 +92,6 @@ def for_block(function: Any, root: Any) -> Any:
 def for_value(function: Any, root: Any) -> Any:
     """For a call that may give one of the library's own objects."""
     return _wrap(function, root, _note_origin(is_decorator=False))
-
-
-def for_loan(function: Any, root: Any) -> Any:
-    """For a call that may give a compiled object over an array's memory, which no trap guards."""
-    if id(root) in _passed_over or not _package_of(root, root, root):
-        return function
-    return _around.around(function, _before_loan)
-
-
-def _before_loan(args: tuple[Any, ...], _: object) -> Callable[..., None] | None:
-    arrays = [each for each in args if type(each).__name__ == "ndarray"]
-    counts = [*map(sys.getrefcount, arrays)]
-
-    def after(*results: Any) -> None:
-        from tessel.ambient.installed import wholeness  # Not earlier: it imports NumPy.
-
-        gains = [*map(operator.sub, map(sys.getrefcount, arrays), counts)]
-        if results and any(gains) and wholeness.leads_into_compiled_code(results[0]):
-            for array in itertools.compress(arrays, gains):
-                addresses.addressed(array)
-
-    return after if arrays else None
 
 
 def for_decorator(function: Any, root: Any) -> Any:
