@@ -23,9 +23,6 @@ kept_references: Callable[[int], int] = lambda key: 0  # noqa: E731
 #: Says whether an object is a future or is trapped, so that looking at it would wait.
 is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 
-#: Says whether none of the user's functions resets the attributes of this name.
-is_left_alone: Callable[[str], bool] = lambda name: False  # noqa: E731
-
 
 #: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731

@@ -19,12 +19,11 @@ import numpy as np
 from tessel.script import native
 from tessel.script.future import PENDING, Future, set_value, set_version
 from tessel.script.layout import overwrite
-from tessel.script.renaming import curtain, withheld
+from tessel.script.renaming import curtain
 from tessel.script.renaming.cell import Cell, Held
 from tessel.script.renaming.census import Census, census, owner_of
 from tessel.script.renaming.memory import Block, Region, is_array
 from tessel.script.renaming.trap import Traps, disarm
-from tessel.values import hooks
 from tessel.values.codec import Buffer, decode, is_bare
 
 if TYPE_CHECKING:
@@ -46,7 +45,6 @@ class Objects:
         self.aliases: Aliases  #: It sets this itself.
         self._drop, self._lock = drop, lock
         self._traps = Traps(self)
-        hooks.is_left_alone = withheld.is_left_alone
         self._census: Census | None = None
         self._room = _FIRST_SWEEP  # What may still be added before the next sweep.
 
