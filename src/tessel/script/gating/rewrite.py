@@ -21,6 +21,8 @@ the right operand that `pair` has just been given.
 """
 
 import ast
+import builtins
+import sys
 from collections.abc import Callable, Collection
 from typing import Any
 
@@ -74,6 +76,11 @@ def _is_constant(node: ast.expr, depth: int = 3) -> bool:
     return isinstance(node, ast.Constant)
 
 
+def _is_pythons(callee: ast.expr) -> bool:
+    module = getattr(getattr(callee, "value", None), "id", None)
+    return module in sys.stdlib_module_names or getattr(callee, "id", "") in vars(builtins)
+
+
 def _paired(hook: str, left: ast.expr, right: ast.expr, place: ast.expr) -> tuple[Any, Any]:
     both = hooked(hook, placed(ast.Slice(left, right), place))
     return both, placed(ast.UnaryOp(ast.USub(), placeholder(hook, place)), place)
@@ -125,6 +132,8 @@ class _Rules:
         hook = "inquirer" if name in _INQUIRERS else "callee"
         # Text may be a path.
         if name != "resize" and name not in CALLED_BARE and all(map(self._is_number, values)):
+            if _is_pythons(node.func):
+                return
             hook = "entrant"
         if isinstance(node.func, ast.Attribute):
             self._move_to_name(node, node.func)
