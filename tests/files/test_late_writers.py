@@ -225,3 +225,30 @@ def test_a_dataset_that_a_library_still_holds_is_closed(cluster, tmp_path, modul
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.stdout == "287.0\n", str(outcome)
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "threading.Thread(target=lambda: [open(gate), open('late', 'w')], daemon=True).start()",
+        "subprocess.Popen(f'read word < {gate}; echo > late', shell=True, stdin=-1)",
+        "subprocess.Popen(f'exec > late; read word < {gate}; echo; cat', shell=True, stdin=-1)",
+    ],
+    ids=["thread", "helper", "open-file"],
+)
+def test_a_write_that_no_task_can_take_stops_the_job(cluster, tmp_path, start):
+    body = f"""
+        import subprocess, threading
+
+        @task
+        def model(gate):
+            {start}
+
+        os.mkfifo(gate := tessel.untracked(os.path.abspath("gate")))
+        tessel.sync(model(gate))
+        open(gate, "w").close()
+        while True:
+            tessel.barrier(), tessel.sync(tessel.put(0)), time.sleep(0.05)
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status and "late was written after that task" in outcome.stderr, str(outcome)

@@ -265,6 +265,8 @@ class Master:
                 self.roster.on_usage(host, message, self.now)
                 if host.low_on_space and not was_low:
                     self.writers.spare(host)
+            case nodes.LateWrite(reason):
+                raise Halt(reason)
             case nodes.Unfit(reason):
                 self.roster.on_unfit(host, reason, self.now)
         self.commits.review_packs()

@@ -97,3 +97,10 @@ __attribute__((constructor)) static void prepare_to_wait(void) {
     wait4(INT_MAX, NULL, WNOHANG, NULL);
     errno = error;
 }
+
+/* For the worker, from which `readlink` hides the private tree. */
+int tessel_view_is_private(const char *link) {
+    char path[PATH_MAX] = "";
+    KERNEL(readlinkat, AT_FDCWD, link, path, sizeof path - 1);
+    return without_root(path) != path;
+}

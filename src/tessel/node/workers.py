@@ -30,7 +30,7 @@ from tessel.wire import gauge, template
 from tessel.wire.background import spawn
 from tessel.wire.connection import Connection, adopt
 from tessel.wire.framing import Message
-from tessel.wire.nodes import Cause, Returned, Unfit
+from tessel.wire.nodes import Cause, LateWrite, Returned, Unfit
 from tessel.wire.removal import discard_folder
 from tessel.wire.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Work
 
@@ -39,6 +39,7 @@ _STOP_POLL_SECONDS, _MOST_STOPPED_LOOKS = 2.0, 10
 _MEMORY_POLL_SECONDS, _MEMORY_POLL_SHARE = 0.1, 0.1  # The most of the node's time that it takes.
 _WARM_SECONDS = 0.1  # By then, a job has given up its claims on the nodes that it won't use.
 _File = socket.socket | BinaryIO
+_News = Feed | Spent | LateWrite | Finished | Corrupt | Full
 _SIGNAL_NAMES = {number.value: number.name for number in signal.Signals}
 
 
@@ -190,7 +191,7 @@ class WorkerPool:
             if worker.number not in self._workers:
                 connection.close()
 
-        spawn(adopt(ours, Feed | Spent | Finished | Corrupt | Full, opened))
+        spawn(adopt(ours, _News, opened))
         self._workers[worker.number] = worker
         return worker
 
@@ -280,7 +281,10 @@ class WorkerPool:
                             os.killpg(worker.pid, signal.SIGKILL)
                     self._lose(worker, Cause.KILLED, "lost its template process")
 
-    def _on_news(self, worker: _Worker, news: Feed | Spent | Finished | Corrupt | Full) -> None:
+    def _on_news(self, worker: _Worker, news: _News) -> None:
+        if isinstance(news, LateWrite):
+            self._session.line.send(news)
+            return
         if isinstance(news, Spent):
             worker.is_spent = True
             return

@@ -67,9 +67,10 @@ def apply(
             errors.append(error)
             raise
 
-    with contextlib.suppress(Exception):  # If pandas' own is not due to the Nones, it recurs.
-        method(call, *rest, **kwargs)
-    values = iter(mapper.wait(results, tickets))
+    with mapper.grouping(tickets):
+        with contextlib.suppress(Exception):  # If pandas' own is not due to the Nones, it recurs.
+            method(call, *rest, **kwargs)
+        values = iter(mapper.wait(results, tickets))
     if errors:
         raise errors[0]
     return method(lambda *_, **__: next(values), *rest, **kwargs)

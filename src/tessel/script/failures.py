@@ -8,6 +8,7 @@ A handler gets a failure only from its own call, or from a sync or barrier that 
 for. One that comes out of any other use is *late*: line by line it has ended the script already.
 """
 
+import bisect
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -47,6 +48,7 @@ class Failures:
         self._is_held = is_held
         self._reports: dict[int, Report] = {}
         self._dismissed: set[int] = set()
+        self._groups: dict[int, list[int]] = {}  # By id.
         self._unseen: dict[int, Report] = {}
         self._errors: dict[int, BaseException] = {}
         self._fatal: set[int] = set()  # These end the run, even if the script gets past them.
@@ -79,6 +81,29 @@ class Failures:
                 self._dismissed.add(ticket)
                 self._unseen.pop(ticket, None)
             self._on_raise(ticket)
+
+    @contextmanager
+    def grouping(self, tickets: list[int]) -> Iterator[None]:
+        """Line by line, the calls that come to this list stop at the first that fails."""
+        self._groups[id(tickets)] = tickets
+        try:
+            yield
+        finally:
+            del self._groups[id(tickets)]
+
+    def is_void(self, ticket: int) -> bool:
+        """Whether a call is never made line by line. All before it must have settled."""
+        if not self._reports:
+            return False
+        for group in list(self._groups.values()):
+            if _is_among(ticket, group):
+                failed = (each for each in list(self._reports) if each < ticket)
+                if any(_is_among(each, group) for each in failed):
+                    return True
+        return ticket in self._dismissed
+
+    def was_timely(self, ticket: int) -> bool:
+        return ticket in self._timely
 
     @contextmanager
     def left_unseen(self) -> Iterator[None]:
@@ -237,6 +262,10 @@ class Failures:
         log = log_of(split.failures[0])
         wait(max(ticket for ticket, logs in split.logs.items() if logs[0] <= log))
         return self._reports[min(split.failures, key=log_of)]
+
+
+def _is_among(ticket: int, tickets: list[int]) -> bool:
+    return bisect.bisect_left(tickets, ticket) < bisect.bisect_right(tickets, ticket)
 
 
 def _with_causes(*errors: BaseException | None) -> list[BaseException]:

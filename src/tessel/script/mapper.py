@@ -24,21 +24,22 @@ class Mapper:
     ) -> None:
         self._link, self._waiter, self._sites = link, waiter, sites
         self._failures, self._output = failures, output
-        self.is_uncaught = sites.catchers.is_uncaught
+        self.is_uncaught, self.grouping = sites.catchers.is_uncaught, failures.grouping
 
     def map(self, callee: Callee, calls: Iterator[tuple[Any, ...]], caller: FrameType) -> list[Any]:
         """Only a task's calls, where the script could have made them itself, give futures."""
         is_plain = callee.is_marked and not loader.is_ungated(caller)
         is_plain = is_plain and self.is_uncaught(caller)
         line, tickets, results = _users_frame(caller), list[int](), list[Any]()
-        try:
-            for args in calls:
-                with self.noting(tickets, line):
-                    results.append(self.call(callee, args, line))
-        except Exception:  # Line by line, an earlier call's exception would have come first.
-            self.wait(results, tickets)
-            raise
-        return results if is_plain else self.wait(results, tickets)
+        with self.grouping([] if is_plain else tickets):
+            try:
+                for args in calls:
+                    with self.noting(tickets, line):
+                        results.append(self.call(callee, args, line))
+            except Exception:  # Line by line, an earlier call's exception would have come first.
+                self.wait(results, tickets)
+                raise
+            return results if is_plain else self.wait(results, tickets)
 
     def call(self, callee: Callee, args: tuple[Any, ...], line: FrameType) -> Any:
         task, first, kwargs, _ = callee

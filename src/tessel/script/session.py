@@ -41,6 +41,10 @@ if TYPE_CHECKING:
 
 
 _EXITED_EARLY = "the script exited while its job was ending; run the same command to resume"
+_RAN_ON = (
+    "{0.name} failed at line {0.line}, and its cell may have run on. What later lines and calls"
+    " have changed stands. To stop at the failure, put the calls in a `try`"
+)
 
 
 def _after(error: BaseException | None, late: BaseException) -> BaseException:
@@ -108,6 +112,7 @@ class Session(engine.Engine):
             self._take_progress,
             lambda: self._output.cleared(),
         )
+        self._files.retirer.is_void = self._failures.is_void
         self._output = Output(link)
         watch(self._output)
         gate.watch(self._files)
@@ -190,6 +195,8 @@ class Session(engine.Engine):
             # Objects get what the failed task left in them, so that later cells can use them.
             with self._lock:
                 self._waiter.update_everything(failure)
+            if not self._failures.was_timely(failure.ticket):
+                self._link.on_notice(_RAN_ON.format(self._sites.by_number[failure.site]))
         if unseen:
             raise unseen[0]
 

@@ -295,6 +295,12 @@ class Unfit(Message):
     reason: str
 
 
+class LateWrite(Message):
+    """From a worker: the job must stop, though no running task is at fault."""
+
+    reason: str
+
+
 class Ran(Message):
     unit: int
     outcome: Outcome
@@ -388,6 +394,7 @@ class Stderr(Message):
 FromNode = (
     Attached
     | Unfit
+    | LateWrite
     | NoRoom
     | Lapsed
     | Split

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from tessel.worker.processes import seconds_used
 
-#: For a program of which nothing says that it will write.
+#: For a helper, which may never come to rest.
 GRACE_SECONDS = 5.0
 _IDLE_SECONDS = 30.0
 _WORK_SECONDS = 1.5  # Of a core, in that time. What only polls uses less.
@@ -29,13 +29,13 @@ class Patience:
         time.sleep(min(0.0002 + self.waited / 10, 0.25))
         self._checked = time.monotonic()
 
-    def lasts(self, pids: Iterable[int], name: str) -> bool:
+    def lasts(self, pids: Iterable[int], name: str, *, is_brief: bool = False) -> bool:
         if self.waited < 1:
             return True
         used = sum(map(seconds_used, pids))
         if self._used is None or abs(used - self._used) > _WORK_SECONDS:
             self._used, self._renewed = used, self._checked
-        if self._checked - self._renewed > _IDLE_SECONDS:
+        if self._checked - self._renewed > (GRACE_SECONDS if is_brief else _IDLE_SECONDS):
             return False
         if self.waited > 2 * _IDLE_SECONDS and not self._has_told:
             self._has_told = True

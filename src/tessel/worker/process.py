@@ -21,10 +21,13 @@ from tessel.intercept.preload import LIBRARY
 from tessel.values import _audit
 from tessel.wire.framing import Channel, Message
 from tessel.wire.gauge import Gauge
+from tessel.wire.nodes import LateWrite
 from tessel.wire.work import Body, Corrupt, Define, Feed, Finished, Full, Outcome, Part, Spent, Work
+from tessel.worker import spawning
 from tessel.worker.executor import Executor
 from tessel.worker.files.read_once import READ_ONCE
 from tessel.worker.lane import LaneOutputs
+from tessel.worker.late_writes import LATE_WRITES
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 
 _WATCH_SECONDS = 0.02
@@ -51,12 +54,14 @@ class Worker:
     def __init__(self, node: socket.socket, gauge: Gauge, folder: Path, outbox: Path) -> None:
         self._channel = Channel(node, Define | Work | Feed)
         self._messages = iter(self._channel)
+        spawning.watch()
         self._executor = Executor(folder, gauge)
         self._screen_interrupts = ctypes.PyDLL(LIBRARY).tessel_screen_interrupts
         _audit.install(partial(_on_event, gauge))
         for event in _SENDING:
             _audit.want(event)
         self._outbox = str(outbox)
+        LATE_WRITES.refuse = self._refuse
         self._lock = threading.Lock()
         self._watched: _Unit | None = None
         self._busy = threading.Event()
@@ -68,12 +73,18 @@ class Worker:
             if isinstance(message, Define):
                 self._executor.define(message.number, message.kind)
             elif isinstance(message, Work):  # A Feed here has come too late.
-                news = self._run(message)
+                with LATE_WRITES:
+                    news = self._run(message)
                 self._screen_interrupts()  # A task may have set the handler anew.
                 # A killed shell's programs may live on, and must not meet the next attempt's files.
                 is_doubtful = isinstance(news, Finished) and news.outcome.is_doubtful
                 is_spent = self._executor.is_spent or READ_ONCE.is_spent
-                self._channel.send(*[Spent()] * (is_spent or is_doubtful), news)
+                with self._lock:
+                    self._channel.send(*[Spent()] * (is_spent or is_doubtful), news)
+
+    def _refuse(self, reason: str) -> None:
+        with self._lock:
+            self._channel.send(LateWrite(reason))
 
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)

@@ -1,7 +1,16 @@
 """What /proc says of processes, any of which may have ended."""
 
 import os
+import stat
+from collections.abc import Iterator
 from contextlib import suppress
+
+# System calls: those that sleep, and those that do if the argument at this position is 0.
+_SLEEPS, _POLLS = {
+    "x86_64": ({"35", "230"}, {"7": 2, "271": 2, "23": 1, "270": 1}),
+    "aarch64": ({"101", "115"}, {"73": 2, "72": 1}),
+}.get(os.uname().machine, (set(), {}))
+_LISTENING = {"tcp": (3, "0A", 9), "tcp6": (3, "0A", 9), "unix": (3, "00010000", 6)}
 
 
 def name_of(pid: int) -> str:
@@ -17,6 +26,54 @@ def has_children() -> bool:
 
 def is_running(pid: int) -> bool:
     return read(f"/proc/{pid}/stat").rpartition(") ")[2][:1] not in ("", "Z", "X")
+
+
+def is_active(thread: str) -> bool:
+    """Whether a thread, given by its folder, will go on though nothing asks it to."""
+    call = read(f"{thread}/syscall").split()
+    state = read(f"{thread}/stat").rpartition(") ")[2][:1]
+    if state != "S" or not call:
+        return state in ("R", "D") or "nanosleep" in read(f"{thread}/wchan")
+    return call[0] in ("running", *_SLEEPS) or (
+        call[0] in _POLLS and call[_POLLS[call[0]]] == "0x0"
+    )
+
+
+def is_at_rest(pid: int) -> bool:
+    """Whether a process and all below it wait to be asked."""
+    children = children_of(pid)
+    is_still = all(map(is_at_rest, children))
+    with suppress(OSError):
+        threads = os.listdir(folder := f"/proc/{pid}/task")
+        is_still = is_still and not any(is_active(f"{folder}/{each}") for each in threads)
+    return is_still and children == children_of(pid)
+
+
+def is_server(pid: int) -> bool:
+    own = set(descriptors_of(pid).values())
+    for kind, (state, listening, inode) in _LISTENING.items():
+        rows = map(str.split, read(f"/proc/{pid}/net/{kind}").splitlines())
+        if any(r[state:][:1] == [listening] and f"socket:[{r[inode]}]" in own for r in rows):
+            return True
+    return any(map(is_server, children_of(pid)))
+
+
+def open_for_reading(pid: int) -> Iterator[str]:
+    return (path for _, path in _open_with(pid, stat.S_IRUSR))
+
+
+def open_for_writing(pid: int) -> Iterator[tuple[str, str]]:
+    """Yield the link and the path of each such descriptor, of a process and all below it."""
+    return _open_with(pid, stat.S_IWUSR)
+
+
+def _open_with(pid: int, bit: int) -> Iterator[tuple[str, str]]:
+    for number, path in descriptors_of(pid).items():
+        with suppress(OSError):
+            if os.lstat(link := f"/proc/{pid}/fd/{number}").st_mode & bit:
+                yield link, path
+    for child in children_of(pid):
+        yield from _open_with(child, bit)
 
 
 def seconds_used(pid: int) -> float:

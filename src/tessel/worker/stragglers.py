@@ -1,14 +1,14 @@
 """Programs and threads that a task starts and does not wait for, as with `gzip out &`.
 
 What they write after the task's end would be lost, or pass for the next task's. So the task's end
-waits. A *helper* is let off: a process that the worker still talks to, such as a pool's,
-unless it is a program that has a declared output open for writing.
+waits, and it is an error if one neither ends nor works. A *helper* may stay, once it is at rest: a
+daemon thread, a server, or a process that the worker still talks to, such as a pool's, unless it is
+a program that has a declared output open for writing. `late_writes` watches those.
 """
 
 import os
 import re
 import resource
-import stat
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -19,26 +19,34 @@ from weakref import WeakSet
 
 from tessel.values import errors
 from tessel.worker.files.view import View
+from tessel.worker.late_writes import LATE_WRITES
 from tessel.worker.patience import GRACE_SECONDS, Patience
 from tessel.worker.processes import (
     children_of,
     descriptors_of,
     has_children,
+    is_active,
+    is_at_rest,
     is_running,
+    is_server,
     name_of,
+    open_for_reading,
+    open_for_writing,
     read,
 )
 
 #: No task that takes less has started a program.
 MIN_SECONDS = 2e-4
+_TRACER = "tessel-tracer"
 
 
 class Stragglers:
     def __init__(self, view: View, is_declared_output: Callable[[str], bool]) -> None:
-        self._root, self._table = view.root, view.table
+        self._view, self._table = view, view.table
         self._is_declared_output = is_declared_output
-        self._let_off: set[int] = set()
-        self._lasting: WeakSet[Any] = WeakSet()  # Of the joined, those that have been let off.
+        self._helpers: set[int] = set()
+        self._restless: set[int] = set()  # Those of them that never come to rest.
+        self._lasting: WeakSet[Any] = WeakSet()  # Threads and processes, likewise.
         self._faults = 0  # Of the children that have ended, so it grows with each.
 
     def await_programs(self, task: str) -> None:
@@ -47,70 +55,93 @@ class Stragglers:
         if faults == self._faults and not has_children():
             return
         self._faults, patience = faults, Patience(task)
-        while late := self._find():
-            if patience.waited > GRACE_SECONDS:
-                busy = list(filter(self._works_on_output, late))
-                if not busy or not patience.lasts(busy, name_of(busy[0])):
+        while True:
+            late, helpers = self._find()
+            active = [pid for pid in helpers - self._restless if not is_at_rest(pid)]
+            if not (pids := [*late, *active]):
+                if (late, helpers) == self._find():  # One may have ended, and left another.
                     break
+            elif not patience.lasts(pids, name_of(pids[0]), is_brief=not late):
+                break
             patience.pause()
-        self._let_off |= late
+        self._restless = (self._restless & helpers).union(late, active)
+        self._helpers |= late
         for pid in late:
-            if path := next(self._written_by(pid), None):
-                errors.misuse(
-                    f"the task ended while {name_of(pid)}, which it started, was still writing"
-                    f" {path}. Wait for that program in the task, or pass the path through"
-                    " tessel.untracked"
-                )
-            else:
-                _tell_left(task, name_of(pid))
+            path = next(self._written_by(pid), None)
+            if not path and _has_socket(pid) and is_at_rest(pid):
+                helpers.add(pid)  # It is another helper's.
+                continue
+            errors.misuse(
+                f"the task ended while {name_of(pid)}, which it started, was still"
+                f" {f'writing {path}' if path else 'running'}. Wait for that program in the task,"
+                " stop it there, or start it in the script"
+            )
+        for pid in helpers:
+            LATE_WRITES.watch(self._view, task, name_of(pid), pid)
 
     def await_joined(self, task: str) -> bool:
         """Wait for the threads and processes that Python's exit would. Return whether for any."""
-        if not (late := self._unjoined()):
+        late, daemons = self._unjoined(), self._daemons()
+        if not (late or daemons):
             return False
         patience = Patience(task)
         with self._table:
             while late and patience.lasts([os.getpid()], late[0].name):
                 patience.pause()
                 late = self._unjoined()
-            self._lasting.update(late)
+            while (active := self._active_daemons()) and patience.waited < GRACE_SECONDS:
+                patience.pause()
+            for each in late + self._daemons():
+                LATE_WRITES.watch(self._view, task, each.name)
+            self._lasting.update(late + active)
             for each in late:
                 pid = getattr(each, "pid", os.getpid())
-                if path := next(filter(self._is_declared_output, self._written_by(pid)), None):
+                path = next(filter(self._is_declared_output, self._written_by(pid)), None)
+                if path or not _waits_to_be_asked(each):
                     errors.misuse(
-                        f"the task ended while {each.name}, which it started, was still running,"
-                        f" and {path} was still open. Join that thread or process in the task"
+                        f"the task ended while {each.name}, which it started, was still running"
+                        f"{f', and {path} was still open' if path else ''}. Join that thread or"
+                        " process in the task"
                     )
-                else:
-                    _tell_left(task, each.name)
         return True
+
+    def _daemons(self) -> list[threading.Thread]:
+        threads = (each for each in threading.enumerate() if each.daemon and each.name != "tessel")
+        return [each for each in threads if each not in self._lasting]
+
+    def _active_daemons(self) -> list[threading.Thread]:
+        return [each for each in self._daemons() if not _waits_to_be_asked(each)]
 
     def _unjoined(self) -> list[Any]:
         threads = threading.enumerate()
         found = [*filter(_is_at_work, threads), *_working_processes(threads)]
         return [each for each in found if each not in self._lasting]
 
-    def _find(self) -> set[int]:
-        """Orphans pass to the template."""
-        orphans = children_of(os.getppid())
-        found = {*children_of("self"), *filter(self._is_own_orphan, orphans)}
-        self._let_off &= found
+    def _find(self) -> tuple[set[int], set[int]]:
+        """Return the processes that must end, and the helpers. Orphans pass to the template."""
+        children, orphans = children_of("self"), children_of(os.getppid())
+        found = set(filter(is_running, {*children, *filter(self._is_own_orphan, orphans)}))
+        self._helpers &= found
         writers = set(filter(self._is_writer, found.union(orphans)))
-        if found := set(filter(is_running, found - self._let_off)):
+        if new := found - self._helpers:
             ours = descriptors_of("self")
             inherited = {ours.get(number) for number in "012"}
             channels = {each for each in ours.values() if each.startswith(("pipe:", "socket:"))}
-            helpers = (p for p in found if (channels - inherited) & {*descriptors_of(p).values()})
-            self._let_off.update(helpers)
-        return (found - self._let_off) | writers
+            self._helpers.update(
+                pid for pid in new if self._can_be_asked(pid, channels - inherited)
+            )
+        return (found - self._helpers) | writers, self._helpers - writers
+
+    def _can_be_asked(self, pid: int, channels: set[str]) -> bool:
+        if channels.intersection(open_for_reading(pid)) or name_of(pid) == _TRACER:
+            return True
+        return _has_socket(pid) and is_server(pid) and not self._works_on_output(pid)
 
     def _is_own_orphan(self, pid: int) -> bool:
         """Most stay in this worker's process group. A daemon has this worker's view."""
         with suppress(OSError):
             if os.getsid(pid) == os.getsid(0):
                 return os.getpgid(pid) == os.getpid() != pid
-            if os.readlink(f"/proc/{pid}/cwd") == "/" and not self._works_on_output(pid):
-                return False  # It is a service.
             name, variables = self._table.name, read(f"/proc/{pid}/environ")
             # One that is just starting a program has no variables, for a moment.
             return not variables or name in variables or name in read(f"/proc/{pid}/maps")
@@ -132,21 +163,20 @@ class Stragglers:
         return is_program and any(map(self._is_declared_output, self._written_by(pid)))
 
     def _written_by(self, pid: int) -> Iterator[str]:
-        for number, path in descriptors_of(pid).items():
-            with suppress(OSError):
-                is_writing = os.lstat(link := f"/proc/{pid}/fd/{number}").st_mode & stat.S_IWUSR
-                if is_writing and os.path.samefile(link, self._root + path):
-                    yield path
-        for child in children_of(pid):
-            yield from self._written_by(child)
+        return (path for link, path in open_for_writing(pid) if self._table.is_private(link))
 
 
-def _tell_left(task: str, name: str) -> None:
-    print(
-        f"tessel: task {task} left {name} running. Files that it writes from now on are lost,"
-        " unless they are in tessel.untracked",
-        file=sys.stderr,
-    )
+def _has_socket(pid: int) -> bool:
+    own = any(each.startswith("socket:") for each in descriptors_of(pid).values())
+    return own or any(map(_has_socket, children_of(pid)))
+
+
+def _waits_to_be_asked(each: Any) -> bool:
+    """Take a thread, or a process of `multiprocessing`."""
+    if not isinstance(each, threading.Thread):
+        return is_at_rest(each.pid)
+    folder = f"/proc/self/task/{each.native_id}"  # The first look gives it Python's lock.
+    return not (isinstance(each, threading.Timer) or is_active(folder) or is_active(folder))
 
 
 def _is_pool_manager(thread: threading.Thread) -> bool:

@@ -136,8 +136,6 @@ def _starting(execute: Callable[..., None]) -> Callable[..., None]:
         except BaseException:
             running.end(has_succeeded=False)
             raise
-        for stream in call.streams.values():
-            stream.started()
         return None
 
     return start

@@ -101,7 +101,8 @@ class Recorder:
         with observer.paused():
             for stream in call.streams.values():
                 try:
-                    are_whole.append(stream.finish())
+                    has_left = uses.has_left_processes(self._run.log_folder, call.number)
+                    are_whole.append(stream.finish(has_left_processes=has_left))
                 except OSError:
                     are_whole.append(False)
             with self._lock, suppress(OSError), ExitStack() as stack:  # As with a full disk.

@@ -2,7 +2,8 @@
 
 It is no thread of the script, since a program may go on printing when that has ended. Each stream
 comes as four descriptors: its source, its sink, its copy, and a socket. A byte on that socket says
-that the program has ended. The answer says whether the copy is whole.
+that the program has ended. The answer says whether the copy is whole. Each later byte is answered
+once all that came before it has been passed on.
 """
 
 import os
@@ -24,7 +25,7 @@ class _Stream:
     def __init__(self, source: int, sink: int, copy: int, control: int) -> None:
         self._source, self._sink, self._copy, self._control = source, sink, copy, control
         self._due, self._copied = bytearray(), 0
-        self._is_whole, self._has_ended = True, False
+        self._is_whole, self._has_ended, self._has_line = True, False, True
         self._modes = termios.tcgetattr(source) if os.isatty(source) else None
         os.set_blocking(source, False)
 
@@ -32,7 +33,7 @@ class _Stream:
         is_asked = False
         while not (is_asked and self._has_ended):
             waits = select.poll()
-            if not is_asked:
+            if self._has_line:
                 waits.register(self._control, select.POLLIN)
             if self._sink >= 0:
                 waits.register(self._sink, select.POLLOUT if self._due else 0)
@@ -41,6 +42,9 @@ class _Stream:
             ready = dict(waits.poll())
             if self._control in ready:
                 is_asked = True
+                self._has_line = False
+                with suppress(OSError):
+                    self._has_line = bool(os.read(self._control, 1))
                 self._answer()
             elif self._source in ready:
                 self._read()

@@ -1,5 +1,6 @@
 """A program's standard output and error. They reach their sinks as it runs, and are copied."""
 
+import atexit
 import fcntl
 import os
 import socket
@@ -9,6 +10,7 @@ import sys
 import termios
 import threading
 import tty
+from contextlib import suppress
 from typing import Protocol
 
 from tessel.intercept import observer
@@ -21,9 +23,7 @@ _MOST_BYTES = 2**28
 class Stream(Protocol):
     descriptor: int  #: What the program is to write to.
 
-    def started(self) -> None: ...
-
-    def finish(self) -> bool:
+    def finish(self, *, has_left_processes: bool) -> bool:
         """The program has ended. Return whether the copy has all that it wrote."""
 
 
@@ -79,18 +79,37 @@ class Relayed:
             os.dup2(self.descriptor, sink, inheritable=False)
             os.close(self.descriptor)
             self.descriptor = sink
-        self._is_own = not is_scripts
+        self._is_own, self._sink = not is_scripts, os.fstat(sink)
 
-    def started(self) -> None:
+    def finish(self, *, has_left_processes: bool) -> bool:
+        is_joined = self._is_own and has_left_processes
+        if is_joined:
+            self._join()
         if self._is_own:
-            self._is_own = False
             os.close(self.descriptor)
+        try:
+            return self._catch_up()
+        finally:
+            if not is_joined:
+                self._control.close()
 
-    def finish(self) -> bool:
-        self.started()
-        with self._control:
-            self._control.send(b".", socket.MSG_NOSIGNAL)
-            return self._control.recv(1) == relay.WHOLE
+    def _catch_up(self) -> bool:
+        self._control.send(b".", socket.MSG_NOSIGNAL)
+        return self._control.recv(1) == relay.WHOLE
+
+    def _join(self) -> None:
+        """From now on the script prints this way too, or its lines could overtake theirs."""
+        for number in 1, 2:
+            with suppress(OSError):
+                if os.path.samestat(os.fstat(number), self._sink):
+                    atexit.register(self._leave, os.getpid(), number, os.dup(number))
+                    os.dup2(self.descriptor, number)
+
+    def _leave(self, process: int, number: int, old: int) -> None:
+        with suppress(OSError):
+            if process == os.getpid():
+                self._catch_up()
+                os.dup2(old, number)
 
 
 def _terminal_like(sink: int) -> tuple[int, int]:
@@ -112,10 +131,7 @@ class Ranged:
         self._is_at_end = is_appending or os.lseek(sink, 0, os.SEEK_CUR) == self.status.st_size
         self._held = open(os.open(f"/proc/self/fd/{sink}", os.O_PATH), "rb", buffering=0)  # noqa: SIM115
 
-    def started(self) -> None:
-        pass
-
-    def finish(self) -> bool:
+    def finish(self, *, has_left_processes: bool) -> bool:
         with self._held, open(self._copy, "wb") as copy:
             start, end = self.status.st_size, os.fstat(self._held.fileno()).st_size
             if is_whole := bool(self._is_at_end) and 0 <= end - start <= _MOST_BYTES:

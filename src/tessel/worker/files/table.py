@@ -80,6 +80,10 @@ class Table:
         """Say whether all tasks before the next call have retired."""
         self.state[_IS_IN_TURN] = is_in_turn
 
+    def is_private(self, link: str) -> bool:
+        """Whether a descriptor's link in /proc leads to a task's own file, even a removed one."""
+        return bool(self._library.tessel_view_is_private(os.fsencode(link)))
+
     def set_usual(self, permissions: int) -> None:
         self.state[_USUAL] = permissions
 

@@ -29,6 +29,7 @@ class Hints:
         self._sites, self._count = sites, 0
         self._has_writers = False
         self._words: set[str] = set()  # Of those that may write.
+        self._objects: set[int] = set()  # The ids of the globals that tasks name.
         self._all_words: set[str] = set()
         self._naming: dict[str, list[int]] = {}  # Sites that declare no path, by a file's name.
 
@@ -67,6 +68,11 @@ class Hints:
         suffix = os.path.splitext(path)[1]
         return self.has_writers and bool(suffix) and any(w.endswith(suffix) for w in self._words)
 
+    def share(self, item: object) -> bool:
+        """Whether a task uses this object too, and so may use the same files through it."""
+        self._catch_up()
+        return item is not None and id(item) in self._objects
+
     def new_readers(self, path: str) -> Sequence[int]:
         """Return, once each, the sites that declare no path and have this file's name in code."""
         self._catch_up()
@@ -77,6 +83,8 @@ class Hints:
         while self._count < len(sites):
             function, self._count = sites[self._count].function, self._count + 1
             codes = _reached(function)
+            known = getattr(function, "__globals__", {})
+            self._objects.update(id(known.get(name)) for code in codes for name in code.co_names)
             self._all_words |= (words := _words_in(codes))
             names = {word.rpartition("/")[2] for word in words if "." in word.strip(".")}
             for name in names if names and not _path_modes(function) else ():

@@ -136,6 +136,7 @@ class Looks:
         is_first = line not in self._lines
         is_wise = may_wait and self._should_wait(how, path, self._lines.get(line), is_repeated)
         is_wise |= may_wait and look.is_relayed and is_first and self._hints.has_writers
+        is_wise |= may_wait and is_first and self._hints.share(_called_object())
         is_at_stake = self._is_unfilled(how, path) or (is_unkept and self._may_be_read(path))
         if may_wait and self._is_handed_to_tasks(how, path):
             is_wise |= self._lines.get(line) is not _Line.GOES_ON
@@ -205,7 +206,10 @@ class Looks:
         if is_folder(folder) and not is_untracked(folder) and _find_caller(How.REMOVE):
             status = sights.status_of(folder)
             is_own = status is not None and status.st_mtime_ns >= self._started_ns - _TICK_NS
-            if is_own and not self._temporaries.is_discarded_for_good(folder) and _may_wait():
+            is_safe = (
+                self._temporaries.is_discarded_for_good(folder) and not self._hints.has_writers
+            )
+            if is_own and not is_safe and _may_wait():
                 self._link.wait()
 
     def before_program(self) -> None:
@@ -375,6 +379,16 @@ def _find_caller(how: How) -> tuple[How, Look] | None:
     if frame:
         look.code, look.number = code, frame.f_lineno
     return how, look
+
+
+def _called_object() -> object:
+    """Return the library's object whose method the user's code has called, if any."""
+    called = None
+    for frame, _ in walk_stack(sys._getframe()):
+        if sources.is_users(frame.f_code.co_filename):
+            break
+        called = called if frame.f_code.co_filename in _passed_over else frame
+    return called.f_locals.get("self") if called else None
 
 
 def _is_discarding() -> bool:

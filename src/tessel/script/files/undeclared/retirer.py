@@ -67,6 +67,7 @@ class Retirer:
         self._waited_past = 0  # A ticket.
         self.behind = 0  #: The failure that is holding writes back, if any.
         self.judge: Judge  #: Of what tasks leave in their process. It comes with the first call.
+        self.is_void: Callable[[int], bool] = lambda _: False  #: See `Failures.is_void`.
         untracked.listeners.append(self._untrack)
         for path in untracked.paths:
             self._untrack(path)
@@ -208,6 +209,9 @@ class Retirer:
         """Return how many tasks can retire together, and what the next one read that is stale."""
         checker = Checker(self._past, self._written)
         for count, task in enumerate(batch):
+            if self.is_void(task.report.ticket):
+                task.uses = Uses()
+                continue
             if task.report.crash and not self.judge.accepts_crash(task.report):
                 return count, []
             if task.uses is None:

@@ -1,0 +1,51 @@
+"""Letting the processes of a task's pool import the user's modules.
+
+A worker gets those by value, so its `sys.path` lacks their folders. But a new Python takes that
+path from its parent, and imports the script.
+"""
+
+import functools
+import importlib
+import os
+import sys
+from typing import Any
+
+from tessel.values.imports import loaded_modules
+
+#: One of these is imported just before the first such process starts.
+_STARTERS = "multiprocessing.popen_spawn_posix", "multiprocessing.popen_forkserver"
+
+
+class _Finder:
+    """It finds nothing, and only hears of imports."""
+
+    def find_spec(self, name: str, path: Any, target: Any = None) -> None:
+        if name in _STARTERS:
+            _add_folders()
+
+
+def watch() -> None:
+    sys.meta_path.insert(0, _Finder())
+    if sys.modules.keys() & _STARTERS:
+        _add_folders()
+
+
+@functools.cache
+def _add_folders() -> None:
+    spawn: Any = importlib.import_module("multiprocessing.spawn")
+    describe = spawn.get_preparation_data
+
+    def with_folders(name: str) -> Any:
+        data = describe(name)
+        return data | {"sys_path": [*_users_folders(), *data["sys_path"]]}
+
+    spawn.get_preparation_data = with_folders
+
+
+def _users_folders() -> dict[str, None]:
+    folders: dict[str, None] = {}
+    for module in sorted(loaded_modules(), key=lambda each: each.__name__ != "__main__"):
+        if file := vars(module).get("__file__"):
+            depth = module.__name__.count(".") + 1 + (os.path.basename(file) == "__init__.py")
+            folders[file.rsplit("/", depth)[0]] = None
+    return folders
