@@ -6,6 +6,7 @@ import textwrap
 
 import pytest
 
+from tests.cluster.test_ssh import sshd  # noqa: F401
 from tests.support.cases import lines_named, with_imports
 from tests.support.scripts import SCRIPT, write_files
 
@@ -92,6 +93,7 @@ def test_stale_input_at_its_name_is_refused(command, cluster, programs, tmp_path
         "@apptainer r namelist:/in/the/container",
         "@dynamic deny @static r namelist",
         "@apptainer r /dev/stdin < namelist",
+        "d=$(mktemp -d); cp namelist $d; cd $d; @apptainer r; rm -r $d",
         "@static exec @dynamic exec @static r",
     ],
 )
@@ -146,3 +148,14 @@ def test_update_by_name_is_refused_before_it_is_made(cluster, programs, tmp_path
 )
 def test_output_that_it_was_not_handed_is_refused(mode, command, cluster, programs, tmp_path):
     assert run(cluster, programs, tmp_path, mode, command, before="").status == 1
+
+
+@pytest.mark.parametrize("sshd", [["Subsystem sftp internal-sftp"]], indirect=True)
+@pytest.mark.usefixtures("sshd")
+def test_ssh_is_refused_unless_it_carries_the_file(cluster, programs, tmp_path):
+    ssh = os.environ["TESSEL_SSH"]
+    copy = f"scp {ssh.removeprefix('ssh')} namelist ash:{tmp_path}/copy$(cat namelist); echo $?"
+    commands = {f"{ssh} -n ash cat $PWD/namelist": "", f"{ssh} ash cat < namelist": "0 1 2\n"}
+    for at, (command, printed) in enumerate((commands | {copy: "0 0 0\n"}).items()):
+        assert run(cluster, programs, tmp_path / str(at), "ReadFile", command).stdout == printed
+    assert (tmp_path / "copy1").read_text() == "1"

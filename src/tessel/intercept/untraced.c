@@ -10,7 +10,10 @@
 #include <sys/mount.h>
 
 /* These have a daemon start the program, on any machine. */
-static const char *const submitters[] = {"srun", "sbatch", NULL};
+static const char *const submitters[] = {"srun", "sbatch", "ssh", "rsh", "qsub", "qrsh", "pbsdsh",
+                                         "bsub", "blaunch", "jsrun", "aprun", NULL};
+/* With these, `ssh` only carries the bytes of a program that does have the view. */
+static const char *const carried[] = {"sftp", "scp -", "rsync", "git-", NULL};
 
 typedef struct {
     const char *program, *top; /* It sees only what is at or below `top`. */
@@ -90,6 +93,49 @@ static void tell(Sight *sight, const char *role, const char *name, const struct 
     sight->is_refused |= !strcmp(role, "refused");
 }
 
+static bool is_same_content(const char *one, const char *other) {
+    char ones[4096], others[sizeof ones];
+    int first = KERNEL(openat, AT_FDCWD, one, O_RDONLY | O_CLOEXEC);
+    int second = KERNEL(openat, AT_FDCWD, other, O_RDONLY | O_CLOEXEC);
+    long size;
+    while ((size = KERNEL(read, first, ones, sizeof ones)) > 0 &&
+           KERNEL(read, second, others, size) == size && !memcmp(ones, others, size)) {}
+    KERNEL(close, first);
+    KERNEL(close, second);
+    return !size;
+}
+
+typedef struct {
+    const char *original, *folder;
+    off_t size;
+} Search;
+
+static int find_copy_in(const struct dirent64 *entry, void *context);
+
+static bool has_copy(Search search, const char *name) {
+    char path[strlen(search.folder) + strlen(name) + 2];
+    struct stat status;
+    sprintf(path, "%s/%s", search.folder, name);
+    status_of(search.folder = path, &status);
+    if (S_ISDIR(status.st_mode))
+        return each_entry(path, find_copy_in, &search) > 0;
+    return S_ISREG(status.st_mode) && status.st_size == search.size &&
+           is_same_content(search.original, path);
+}
+
+static int find_copy_in(const struct dirent64 *entry, void *context) {
+    return !is_dots(entry->d_name) && has_copy(*(Search *)context, entry->d_name);
+}
+
+/* A copy of an input is as good as the input. */
+static bool is_copy_handed(const Sight *sight, const char *private, const struct stat *status) {
+    for (size_t at = 0; S_ISREG(status->st_mode) && at < sight->count; at++)
+        if (!(flags_of(sight->handed[at]) & ONLY_READ) &&
+            has_copy((Search){private, view_root(), status->st_size}, sight->handed[at]))
+            return true;
+    return false;
+}
+
 static void compare(Sight *sight, const char *name, unsigned flags);
 
 static int compare_member(const struct dirent64 *entry, void *context) {
@@ -118,6 +164,8 @@ static void compare(Sight *sight, const char *name, unsigned flags) {
         each_entry(private, compare_member, &folder);
         if (flags & HIDING)
             each_entry(name, compare_member, &folder);
+    } else if (is_input && is_copy_handed(sight, private, &own)) {
+        return;
     } else if (is_input && own.st_mode && disk.st_mode && own.st_size == disk.st_size) {
         tell(sight, "input", name, &disk);
     } else if (is_output && !own.st_mode && flags_of(name) & DECLARED) {
@@ -177,10 +225,19 @@ bool may_leave_view(const char *program) {
     return may_start(&sight, program);
 }
 
-__attribute__((constructor)) static void check_submitter(void) {
+static bool only_carries(char **arguments) {
+    for (; *arguments; arguments++)
+        for (const char *const *word = carried; *word; word++)
+            if (!strncmp(*arguments, *word, strlen(*word) + !strchr(*word, '-')))
+                return !strcmp(program_invocation_short_name, "ssh") &&
+                       (**word != 'r' || (arguments[1] && !strcmp(arguments[1], "--server")));
+    return false;
+}
+
+__attribute__((constructor)) static void check_submitter(int count, char **arguments) {
     for (const char *const *name = submitters; *name; name++) {
         Sight sight = {*name, "/"};
-        if (strcmp(program_invocation_short_name, *name) || !is_viewing())
+        if (strcmp(program_invocation_short_name, *name) || !is_viewing() || only_carries(arguments))
             continue;
         each_entry("/proc/self/fd", hand_if_inherited, &sight);
         if (!may_go_on(&sight))

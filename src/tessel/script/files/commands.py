@@ -1,7 +1,8 @@
 """Child programs that are known to touch only the paths that they are given, and to print nothing.
 
 Any other program may use any file, so it waits for every task. One of these is reported as the
-operations of the standard library that would do the same, and waits only as they would.
+operations of the standard library that would do the same, and waits only as they would. So the
+table only chooses how long to wait: what it lacks waits for all, and the real program always runs.
 """
 
 import os
@@ -59,8 +60,8 @@ def started_by(event: str, arguments: tuple[Any, ...]) -> list[Command] | None:
             return parse(line)
         case "subprocess.Popen", (program, [first, *rest], None, None) if program == first:
             return parse([first, *rest])
-        case "os.posix_spawn", (_, words, _):
-            return parse(words)
+        case "os.posix_spawn", (program, [first, *rest], _) if program == first:
+            return parse([first, *rest])
         case "_posixsubprocess.fork_exec", (_, words, _) if parse(words):
             # From Python 3.14. It follows "subprocess.Popen", which has told of every path.
             return [Command("", "", [])]

@@ -24,7 +24,7 @@ def find_fault(table: Table, root: str) -> FileFault | None:
             return FileFault(
                 f"Tessel cannot follow `{program}`, which would miss the task's own {path}. Give it"
                 " that path as an argument or in a variable, or run it in a ReadWriteDir that holds"
-                " all of its files. In place of srun, use mpirun"
+                " all of its files. In place of srun or ssh, start it directly or use mpirun"
             )
     return None
 
