@@ -60,7 +60,7 @@ class Task:
 
     def shape(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Shape:
         # Not earlier: these import NumPy, and a worker needs neither.
-        from tessel.script.declared import fields, passed_on
+        from tessel.script.declared import fields, overwrites, passed_on
 
         parameters = self.parameters
         try:
@@ -69,7 +69,8 @@ class Task:
             problem = error
         else:
             fields.watch_fields(shape, dict(enumerate(args)) | kwargs)
-            return shape
+            proofs = () if parameters.as_declared else overwrites.proofs(self.function, shape)
+            return shape.widened(use for use, proof in proofs if not proof.holds())
         if not hasattr(self.function, "__wrapped__"):
             if type(self.function) is types.FunctionType and not vars(self.function):
                 self.function(*args, **kwargs)  # It cannot start, and Python says why.
