@@ -22,7 +22,7 @@ from typing import TYPE_CHECKING, Any
 from tessel.script import applying, engine, native
 from tessel.script.future import Future, is_settled, pending_version
 from tessel.script.future import value_of as known
-from tessel.script.gating import _hooks, kinds, loader, notices, originals, text
+from tessel.script.gating import _hooks, kinds, notices, originals, text
 from tessel.script.gating._hooks import holds_stand_ins
 from tessel.script.gating.syntax import NAME
 from tessel.script.lifting.path_table import ROWS
@@ -296,10 +296,6 @@ def _provide_for(
         owner = function.__self__
         if function.__name__ == "sort" and isinstance(owner, list):
             deep(owner)  # A key function gets the items.
-    elif package == "runpy":  # Its code has no gate, and may import the user's modules.
-        for names in map(vars, loader.users_modules()):
-            deep([item for name, item in names.items() if not name.startswith("__")])
-            names.update({name: known(v) for name, v in names.items() if type(v) is Future})
     elif package in ("pandas", "numexpr") and args and type(args[0]) is str:
         is_query = getattr(function, "__name__", None) in ("query", "eval", "evaluate")
         if is_query and "local_dict" not in kwargs:

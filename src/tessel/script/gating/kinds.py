@@ -136,8 +136,7 @@ def of_callable(function: Any) -> int:
             return _LIBRARY | EXHAUSTS
     elif cls is not _FUNCTION and keeps_futures(function):
         return 0
-    if (package := package_of(function)) == "runpy":
-        return ALWAYS
+    package = package_of(function)
     # One wrapper's code may stand before functions of any package.
     is_wrapper = cls is _FUNCTION and function.__closure__ is not None
     paths = TEXT if is_wrapper or may_open_files(function) else 0

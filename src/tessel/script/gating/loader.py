@@ -6,6 +6,8 @@ import functools
 import gc
 import importlib.machinery
 import importlib.util
+import os
+import runpy
 import sys
 import types
 import warnings
@@ -154,6 +156,15 @@ def gate_imports() -> None:
     importlib.machinery.SourceFileLoader.create_module = _gate_loader  # type: ignore[method-assign,assignment]
     watch_dicts()
     after_import.once("numpy", _begin_census)
+    vars(runpy)["compile"] = _compile_for_runpy
+
+
+def _compile_for_runpy(data: bytes, file: str, mode: str) -> CodeType:
+    """`run_path` asks no loader."""
+    if sources.is_users(file := os.fsdecode(file)):
+        return compile_text(data, file, mode, 0)
+    code: CodeType = compile(data, file, mode, dont_inherit=True)
+    return code
 
 
 def _begin_census(_: object) -> None:

@@ -9,7 +9,6 @@ from typing import Any
 
 from tessel.script.gating import loader
 from tessel.script.gating.originals import FUTURE_FLAGS
-from tessel.script.gating.syntax import NAME
 
 #: The text and mode of each code object that the user's code has made with `compile`.
 _compiled: weakref.WeakKeyDictionary[CodeType, tuple[str | bytes, str]]
@@ -35,10 +34,9 @@ def compile_and_note(
 
 def with_gate(function: Any, args: tuple[Any, ...], caller: FrameType) -> CodeType | None:
     """Return gated code for the first argument of `exec` or `eval`, or None if it can have none."""
-    source, (names, variables, *_) = args[0], (*args[1:], None, None)
-    has_gate = names is None or (type(names) is dict and NAME in names)
+    source, (_, variables, *_) = args[0], (*args[1:], None, None)
     # A mapping of the user's might make up a value for the gate's name.
-    if not has_gate or type(variables).__name__ not in ("NoneType", "dict", "FrameLocalsProxy"):
+    if type(variables).__name__ not in ("NoneType", "dict", "FrameLocalsProxy"):
         return None
     if type(source) is CodeType and source in _compiled:
         return _compile(*_compiled[source], source.co_filename, source.co_flags)
