@@ -54,7 +54,7 @@ class Decoder:
             return node
         self.flat += 1
         container = self._begin(node)
-        if container is not node:
+        if container is not node and not hooks.refill(container, node):
             container.clear()
             (container.update if cls is dict else container.extend)(node)
         return container
@@ -92,19 +92,24 @@ class Decoder:
 
     def _list(self, node: Node) -> Any:
         value = self._begin([])
-        value[:] = self.items(node[1])
+        items = self.items(node[1])
+        if not (self.targets and hooks.refill(value, items)):
+            value[:] = items
         return value
 
     def _dict(self, node: Node) -> Any:
         value = self._begin({})
         pairs = self.entries(node[1], node[2])
-        value.clear()
-        value.update(pairs)
+        if not (self.targets and hooks.refill(value, pairs)):
+            value.clear()
+            value.update(pairs)
         return value
 
     def _set(self, node: Node) -> Any:
         value = self._begin(set())
         items = self.each(node[1])
+        if self.targets and hooks.refill(value, items):
+            return value
         if not value or value != set(items):  # An untouched set keeps its order.
             value.clear()
             value.update(items)
@@ -160,13 +165,13 @@ class Decoder:
         value = self.value(node[1])(*(arguments := self.each(node[2])))
         if hooks.in_worker or finalizers.is_sparing or self.targets.get(number, value) is not value:
             reducers.spare(value)
-        before = None
-        if number in self.targets and value is not self.targets[number]:
+        before, is_trapped = None, number in self.targets and hooks.is_pending(self.targets[number])
+        if number in self.targets and not is_trapped and value is not self.targets[number]:
             before = reducers.attributes(self.targets[number])
             reducers.reset(_require_class(self.targets[number], type(value)), value)
             _keep_what_the_class_supplied(self.targets[number], type(value), before)
             value = self.targets[number]
-        self.objects[number] = value
+        self.objects[number] = self.targets[number] if is_trapped else value
         state, items, pairs, setter = self.each(node[3:])
         for item in items or ():
             value.append(item)
@@ -174,6 +179,9 @@ class Decoder:
             value[key] = item
         if state is not None:
             (setter or reducers.set_state)(value, state)
+        if is_trapped:
+            hooks.refill(self.targets[number], value)
+            return self.targets[number]
         if before is not None and reducers.hides_its_state(type(value)):
             _require_made_from(value, arguments)
         if before and is_user_class(type(value)):

@@ -20,6 +20,9 @@ let_go: Callable[[], None] = lambda: None  # noqa: E731
 #: Says, by id, how many references the script side holds to an object in order to sample it.
 kept_references: Callable[[int], int] = lambda key: 0  # noqa: E731
 
+#: Gives new contents to a container that stays trapped until then. Returns False for any other.
+refill: Callable[[Any, Any], bool] = lambda container, contents: False  # noqa: E731
+
 #: Says whether an object is a future or is trapped, so that looking at it would wait.
 is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 

@@ -11,7 +11,7 @@ lets go of those that nothing else refers to. No task and no argument depends on
 
 import itertools
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Set
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -41,7 +41,7 @@ class Objects:
         self.held: dict[int, Held] = {}
         self.blocks: dict[int, Block] = {}  #: By the id of their owner.
         self._release = release
-        self._owners: set[int] = set()  # By id: those of the arrays that are being decoded into.
+        self._owners: set[int] = set()  # By id: what is trapped, and is being decoded into.
         self.aliases: Aliases  #: It sets this itself.
         self._drop, self._lock = drop, lock
         self._traps = Traps(self)
@@ -154,10 +154,12 @@ class Objects:
             if cell.is_plain:
                 self._update(cell, data, is_filled=cell in filled)
                 continue
-            with curtain.hidden(list(map(_receiver, cell.members)), self._lock):
-                self._update(cell, data, is_filled=False)
+            with curtain.hidden(list(map(_receiver, cell.members)), self._lock) as trapped:
+                self._update(cell, data, is_filled=False, trapped=trapped)
 
-    def _update(self, cell: Cell, data: Buffer, *, is_filled: bool) -> None:
+    def _update(
+        self, cell: Cell, data: Buffer, *, is_filled: bool, trapped: Set[int] = frozenset()
+    ) -> None:
         from_cell = [held for held in cell.members if held is not None]
         into = [_receiver(held) for held in cell.members]
         blocks = {region.block for region in cell.regions}
@@ -167,8 +169,9 @@ class Objects:
             # The script has the memory though not the array, and may change it under a copy.
             into[0] = cell.regions[0].block.view(cell.regions[0])
         for instance in into:
-            disarm(instance)
-        outer, self._owners = self._owners, {id(block.owner) for block in blocks}
+            if id(instance) not in trapped:
+                disarm(instance)
+        outer, self._owners = self._owners, {id(block.owner) for block in blocks}.union(trapped)
         try:
             group = self.aliases.decode(cell.version, data, into, is_filled=is_filled)
             if not is_filled:
