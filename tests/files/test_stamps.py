@@ -1,29 +1,63 @@
 """A task that runs again must give the same bytes, or a lost output could not be made again."""
 
-import os
-import time
+import marshal
 
 from tessel.values import tree
-from tessel.worker.files.catalog import Catalog
-from tessel.worker.files.stamps import Stamper
+from tests.resume.jobs import Job
+from tests.support.scripts import SCRIPT
+
+FREED = """
+    import os, random, shutil
+    from pathlib import Path
+    from control import pause, ran
+    from tessel import *
+
+    @task
+    def make(run: WriteDir, namelist: ReadFile):
+        ran("make")
+        run.mkdir(exist_ok=True)
+        shutil.copy2(namelist, run)
+        for name in random.SystemRandom().sample("abcdefghij", 10):
+            (run / name).write_text(name * 20_000)
+
+    @task
+    def step(run: ReadWriteDir):
+        ran("step")
+        (run / "a").write_text((run / "a").read_text() + "+")
+
+    @task
+    def size(run: ReadDir):
+        return os.path.getsize(run / "a")
+
+    Path("namelist").write_text("new in each run")
+    make(run := scratch(), "namelist")
+    # task(abs)(0)
+    step(run)
+    # print(size(run))
+    step(run)
+    print(sync(size(run)))
+    barrier()
+    pause()
+"""
 
 
-def test_bytes_do_not_depend_on_when_files_were_written(tmp_path):
-    def pack(folder, delays_ns):
-        folder.mkdir()
-        (folder / "old").write_text("old")
-        began, path = time.time_ns(), str(folder)
-        catalog = Catalog(began - 4 * 10**9)
-        catalog.young = None
-        catalog.open(path, may_last=False)
-        catalog.stamper = Stamper(catalog.census.items, {}, is_scripts=True)
-        for name, delay in zip("ab", delays_ns, strict=True):
-            (folder / name).write_text(name)
-            os.utime(folder / name, ns=(0, began + delay))
-        changes = catalog.review(path, thoroughly=False)
-        catalog.stamper.take(catalog.census.items, changes, set(), began, {})
-        return b"".join(catalog.pack(path))
+def test_bytes_do_not_depend_on_when_files_were_written(cluster, tmp_path):
+    job = Job(tmp_path, cluster.runner, {SCRIPT: FREED})
+    job.stop_part_way()
+    job.edit(SCRIPT, "# ", "")
+    assert job.finish()[1]["make"] == 1
 
-    first = pack(tmp_path / "first", (0, 0))
-    assert first == pack(tmp_path / "second", (10**7, 0))
-    assert b"".join(tree.Tree(first).unstamped()) == b"".join(tree.Packed(str(tmp_path / "first")))
+
+def test_stamps_are_no_part_of_what_the_disk_holds(tmp_path):
+    (tmp_path / "a").write_text("a")
+    stamps = {"/a": tree.Stamp(1, age=3, later=2)}
+    content = tree.Tree(b"".join(tree.Packed(str(tmp_path)).stamp(stamps)))
+    assert content.stamps == stamps
+    assert b"".join(content.unstamped()) == b"".join(tree.Packed(str(tmp_path)))
+
+
+def test_stamps_that_were_stored_with_ranks_keep_their_order():
+    rows = {"/a": (3, None, True, False), "/b": (1, 5, False, False), "/c": (0, None, False, False)}
+    stamps = tree.Tree(marshal.dumps(rows, 2) + tree.ending([("", 0o40755, 0)])).stamps
+    found = [(stamp.is_written, stamp.time_ns, stamp.later) for stamp in stamps.values()]
+    assert found == [(1, None, 0), (1, 5, 2), (0, None, 3)]

@@ -108,7 +108,7 @@ TRIES_A_PROGRAM = """
     @task
     def reads():
         ran("reads")
-        return len(open("model.sh").read())
+        return f"{os.fstat(os.open('model.sh', os.O_RDONLY)).st_mode:o}"[-3:]
 
     print(sync([asks(), tries(), reads()]))
     pause()
@@ -116,15 +116,15 @@ TRIES_A_PROGRAM = """
 
 
 @pytest.mark.parametrize(
-    ("mode", "printed", "again"),
-    [(0o755, "[True, 0, 9]", {"asks", "tries"}), (0o464, "[False, 'refused', 9]", set())],
+    ("mode", "printed"),
+    [(0o755, "[True, 0, '755']"), (0o464, "[False, 'refused', '464']")],
 )
-def test_a_file_made_executable_runs_those_that_could_tell(mode, printed, again, cluster, tmp_path):
+def test_new_permissions_run_a_files_users_again(mode, printed, cluster, tmp_path):
     job = Job(tmp_path, cluster.runner, {SCRIPT: TRIES_A_PROGRAM, "model.sh": "#!/bin/sh"})
     job.stop_part_way()
     (job.folder / "model.sh").chmod(mode)
     outcome, ran = job.run()
-    assert (outcome.stdout.strip(), set(ran)) == (printed, again), str(outcome)
+    assert (outcome.stdout.strip(), set(ran)) == (printed, {"asks", "tries", "reads"}), str(outcome)
 
 
 def test_the_scripts_own_chmod_runs_nothing_again(cluster, tmp_path):

@@ -407,6 +407,13 @@ class Commits:
                 for task in unit.tasks
                 if task in placed or task in rooted
             ]
+        if unit.outcome and (timed := unit.outcome.timed):
+            asking = (
+                (task, timed[ticket])
+                for task, ticket in zip(tasks, places[0], strict=True)
+                if ticket in timed
+            )
+            done.times = [(task, self._graph.times(task, is_sure=sure)) for task, sure in asking]
         if self._graph.extents.bases:
             done.bases = self._bases_of(unit)
         if self._graph.has_grounds:

@@ -23,6 +23,7 @@ from tessel.core.blobs import Blobs
 from tessel.core.columns import fill, gather, runs, write
 from tessel.core.extents import Extents
 from tessel.core.fingerprints import Fingerprints, context
+from tessel.core.seen_times import SeenTimes, seen_by
 from tessel.core.tables import (
     DONE,
     FAILED,
@@ -120,6 +121,10 @@ class Graph:
 
     def context(self, task: int) -> int:
         return context(self.arguments.data.span(self.tasks.arguments, task), self.inputs(task))
+
+    def times(self, task: int, *, is_sure: bool) -> SeenTimes:
+        arguments = self.arguments.data.span(self.tasks.arguments, task)
+        return seen_by(arguments, self.inputs(task), is_sure=is_sure)
 
     def ground(self, task: int) -> ground.Ground:
         return ground.split(self.arguments.data.span(self.tasks.arguments, task), [])[2]

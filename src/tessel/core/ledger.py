@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator
 import msgspec
 
 from tessel.core.hosts import Halt
+from tessel.core.seen_times import SeenTimes
 from tessel.core.step import Outbox
 from tessel.wire.ground import Ground
 from tessel.wire.nodes import Extent
@@ -41,6 +42,7 @@ class Done(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     contexts: list[tuple[int, int]] = []
     grounds: list[tuple[int, Ground]] = []  #: Tasks that did not run on bare ground.
     bases: list[tuple[int, list[int]]] = []  #: Its extents that are recipes, each with its bases.
+    times: list[tuple[int, SeenTimes]] = []  #: Tasks that may have read those of their inputs.
 
 
 class Seen(msgspec.Struct, array_like=True, gc=False):

@@ -148,7 +148,7 @@ IN_HOOK int status_at(int at, const char *path, struct stat *status, int flags) 
     if (result < 0)
         return -1;
     ask_status(&place, at, CALLER);
-    return KERNEL(newfstatat, at, place.path, status, flags);
+    return tell_status(KERNEL(newfstatat, at, place.path, status, flags), status, CALLER);
 }
 
 #define STATUS(name, at, flags, ...)                                                               \
@@ -170,7 +170,8 @@ ALIAS(__lxstat64, __lxstat);
 HOOK(int, statx, (int at, const char *path, int flags, unsigned mask, struct statx *status),
      LOOK(at, FOLLOWING(flags)),
      (ask_status(&place, at, CALLER),
-      AS_LOOK(at, flags, NEXT(statx)(at, place.path, flags, mask, status))))
+      tell_extended_status(AS_LOOK(at, flags, NEXT(statx)(at, place.path, flags, mask, status)),
+                           status, mask)))
 HOOK(int, access, (const char *path, int mode), LOOK(AT_FDCWD, FOLLOW),
      KERNEL(faccessat, AT_FDCWD, place.path, mode))
 HOOK(int, faccessat, (int at, const char *path, int mode, int flags), LOOK(at, FOLLOWING(flags)),
@@ -330,10 +331,8 @@ int listen(int socket, int backlog) {
 /* Changing attributes. */
 
 static int dated(const Place *place, int result) {
-    if (result == 0 && place->side == PRIVATE && S_ISDIR(place->status.st_mode)) {
-        add_flags(place->name, DATED, NULL);
-        add_state(HAS_DATES);
-    }
+    if (result == 0)
+        note_dating(place);
     return age_canary(place->path, result);
 }
 
@@ -444,11 +443,12 @@ long syscall(long number, ...) {
         return execve((char *)with[0], (char **)with[1], (char **)with[2]);
     if (number == SYS_fstat || number == SYS_lseek)
         ask_size(with[0], NULL);
-    if (!call || !is_viewing())
-        return kernel(number, with[0], with[1], with[2], with[3], with[4], with[5]);
     Place place;
     long result;
-    if (!redirect(call, with, &place, &result))
+    if (call && is_viewing() && !redirect(call, with, &place, &result))
         return result;
-    return kernel(number, with[0], with[1], with[2], with[3], with[4], with[5]);
+    result = kernel(number, with[0], with[1], with[2], with[3], with[4], with[5]);
+    if (result == 0 && status_argument(number))
+        tell_numbered_status(number, (void *)with[status_argument(number)], with[3]);
+    return result;
 }

@@ -263,6 +263,7 @@ int age_canary(const char *path, int result) {
 
 int age_canary_by_descriptor(int descriptor, int result) {
     char path[PATH_MAX];
+    note_dating_by_descriptor(descriptor);
     return is_viewing() && descriptor_path(descriptor, path) == 0 ? age_canary(path, result)
                                                                   : result;
 }

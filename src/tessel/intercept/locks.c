@@ -125,7 +125,8 @@ int flock(int file, int operation) {
         check_lock(file, false);
         return KERNEL(flock, file, operation) < 0 ? -1 : KERNEL(flock, file, LOCK_UN);
     }
-    if (operation & LOCK_EX && is_lent(file)) /* Other tasks may have the same file open. */
+    char path[PATH_MAX];
+    if (operation & LOCK_EX && (is_lent(file) || shared_name(file, path))) /* With other tasks. */
         prepare_descriptor(file);
     /* The program `flock` only reads its file, which is on the disk once a task has retired. */
     if (operation & LOCK_EX && is_read_in_place(file, &place) &&

@@ -141,6 +141,8 @@ bool redirect(const PathCall *call, long with[6], Place *place, long *result) {
         break;
     case CHANGES:
         *result = prepare_change(place, at, path, FOLLOWING(flags));
+        if (owned(at, *result) == 0)
+            note_dating(place);
         break;
     case UNLINKS:
     case REMOVES_FOLDER:

@@ -52,6 +52,8 @@ static int take_over(Place *place, unsigned flags) {
                   place->side == DISK || place->flags & GIVEN ? &place->status : NULL);
     else if (flags_of(place->name) & DECLARED)
         add_flags(place->name, WRITTEN, NULL);
+    if (place->flags & DECLARED)
+        note_opening(place->name);
     bool has_parents = place->side == PRIVATE && (place->status.st_mode || place->flags & DECLARED);
     place->side = PRIVATE;
     place->path = place->private;
@@ -59,7 +61,9 @@ static int take_over(Place *place, unsigned flags) {
 }
 
 static int copy_attributes(const char *to, const struct stat *status) {
-    struct timespec times[] = {status->st_atim, status->st_mtim};
+    struct stat shown = *status;
+    disguise(&shown);
+    struct timespec times[] = {shown.st_atim, shown.st_mtim};
     if (!S_ISLNK(status->st_mode) && KERNEL(fchmodat, AT_FDCWD, to, status->st_mode & 07777) < 0)
         return -1;
     return age_canary(to, KERNEL(utimensat, AT_FDCWD, to, times, AT_SYMLINK_NOFOLLOW));
@@ -188,6 +192,8 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
                       (place->flags & (FORBIDDEN | OCCUPIED | WRITTEN)) == FORBIDDEN;
     if (is_file && is_guarded && flags & (O_ACCMODE | O_TRUNC))
         return fail(EACCES);
+    if (is_file && place->flags & DECLARED && flags & O_ACCMODE)
+        note_opening(place->name);
     unsigned use = !is_file ? LOOKED : only_appends(flags) ? APPENDED : READ;
     if (is_file && place->side == PRIVATE && flags & O_TRUNC)
         return is_borrowed(place) ? copy_up(place, 0) : take_over(place, 0);

@@ -225,11 +225,6 @@ static int locate(Place *place, int at, const char *path, int following) {
     return outcome == DONE ? 0 : -1;
 }
 
-/* These refuse a file that has another name, or take a new one for a change. */
-static bool minds_links(void) {
-    return strstr("gzip unpigz bzip2 bunzip2 unxz gtar bsdtar", program_invocation_short_name);
-}
-
 /* Fails only if the way to the last name is broken. Where the view has no say, `name` is NULL. */
 int resolve(Place *place, int at, const char *path, int following) {
     int error = errno;
@@ -240,8 +235,6 @@ int resolve(Place *place, int at, const char *path, int following) {
     if (path && *path && is_viewing() && locate(place, at, path, following) < 0)
         return -1;
     note_untracked(place);
-    if (place->flags & SHARED && minds_links() && copy_up(place, 0) == 0)
-        status_of(place->private, &place->status);
     errno = error;
     return 0;
 }

@@ -182,9 +182,10 @@ void note_cut(int descriptor) {
         return call;                                                                               \
     }
 
-ASKING_SIZE(int, fstat, (int file, struct stat *status), file, KERNEL(fstat, file, status))
+ASKING_SIZE(int, fstat, (int file, struct stat *status), file,
+            tell_status(KERNEL(fstat, file, status), status, CALLER))
 ASKING_SIZE(int, __fxstat, (int version, int file, struct stat *status), file,
-            KERNEL(fstat, file, status))
+            tell_status(KERNEL(fstat, file, status), status, CALLER))
 ASKING_SIZE(off_t, lseek, (int file, off_t at, int whence), file, KERNEL(lseek, file, at, whence))
 ASKING_SIZE(long, ftell, (FILE * stream), stream->_fileno, NEXT(ftell)(stream))
 ASKING_SIZE(int, fgetpos, (FILE * stream, fpos_t *at), stream->_fileno, NEXT(fgetpos)(stream, at))

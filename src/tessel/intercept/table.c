@@ -42,6 +42,8 @@ typedef struct {
         int signal;
     } sent[SIGNALS_KEPT];
     uint32_t lasting[BUCKETS], chains[BUCKETS];
+    uint8_t asked[BUCKETS]; /* By inode; see `statuses.c`. A clash may make a task run again. */
+    uint64_t has_asked;
 } Table;
 
 static Table *table;
@@ -141,6 +143,23 @@ long count_event(char event, const char *name) {
     Entry *entry = find_or_add(text);
     add_state(NOTED);
     return entry ? __atomic_add_fetch(&entry->size, 1, __ATOMIC_ACQ_REL) : 0;
+}
+
+/* Notes, in an entry with no flags, that the task is about to write a declared file. */
+void note_opening(const char *name) {
+    char text[PATH_MAX + 1] = {OPENED};
+    strcpy(text + 1, name);
+    if (table->end < TABLE_BYTES / 4)
+        find_or_add(text);
+}
+
+bool find_shared_time(uint64_t inode, struct timespec *time) {
+    char name[32];
+    sprintf(name, "%lu", inode);
+    Entry *entry = search(table->chains[bucket_of(name)], name);
+    if (entry)
+        *time = (struct timespec){entry->size, entry->mtime_ns};
+    return entry;
 }
 
 bool is_on_nodes_disk(const struct stat *status) { return status->st_dev == table->device; }
@@ -310,6 +329,8 @@ void tessel_view_clear(void) {
     for (uint32_t at = table->first; at < table->end && ENTRY(at)->bytes; at += ENTRY(at)->bytes)
         table->chains[bucket_of(ENTRY(at)->name)] = 0;
     table->end = table->first;
+    if (__atomic_exchange_n(&table->has_asked, 0, __ATOMIC_ACQ_REL))
+        memset(table->asked, 0, sizeof table->asked);
     table->state = table->signals = table->fault = table->wants = table->denials = 0;
 }
 
@@ -330,6 +351,32 @@ void tessel_view_keep(void) {
 
 /* Returns how the node's disk has failed the call, or UNSEEN_WRITES, or 0. */
 int tessel_view_fault(void) { return table->fault; }
+
+/* Gives one of the store's files a time for this call, in an entry that is named by its inode. */
+void tessel_view_share(const char *inode, int64_t seconds, int64_t nanoseconds) {
+    Entry *entry = find_or_add(inode);
+    if (entry) {
+        entry->size = seconds;
+        entry->mtime_ns = nanoseconds;
+    }
+}
+
+/* Adds to how a file's time has been asked for, and returns all of that. */
+unsigned tessel_view_ask(uint64_t inode, unsigned how) {
+    if (how)
+        table->has_asked = true;
+    return how | SET(table->asked[inode * 0x9E3779B97F4A7C15 >> 48], how);
+}
+
+/* Returns a number that is greater for a file that was opened later, or 0. */
+int tessel_view_opening(const char *name) {
+    char text[PATH_MAX + 1] = {OPENED};
+    strncpy(text + 1, name, PATH_MAX - 1);
+    Entry *entry = search(table->chains[bucket_of(text)], text);
+    return entry ? (char *)entry - (char *)table : 0;
+}
+
+int tessel_view_has_asked(void) { return table->has_asked; }
 
 void tessel_view_retain(int change) { table->retaining += change; }
 

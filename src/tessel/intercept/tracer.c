@@ -214,8 +214,11 @@ static bool answer(Thread *thread, Registers *registers, long *result) {
     }
     const PathCall *call = find_path_call(number);
     char path[PATH_MAX] = "", second_path[PATH_MAX];
-    if (call->path >= 0 && !(with[call->path] = fetch_path(with[call->path], path), *path))
+    if (call->path >= 0 && !(with[call->path] = fetch_path(with[call->path], path), *path)) {
+        if (number == SYS_utimensat)
+            note_dating_by_descriptor(with[call->at]);
         return true;
+    }
     if (call->second_path > 0)
         with[call->second_path] = fetch_path(with[call->second_path], second_path);
     if (call->action == READS_LINK) {
@@ -256,6 +259,26 @@ static void check_write(const FileCall *call, Registers *before, long result) {
 
 static bool asks_size(long number) { return number == SYS_fstat || number == SYS_lseek; }
 
+static void show_status(Registers *before) {
+    struct statx status;
+    long number = NUMBER(*before), address = ARGUMENT(*before, status_argument(number));
+    size_t size = number == SYS_statx ? sizeof status : sizeof(struct stat);
+    if (move_bytes(SYS_pread64, &status, size, address) < 0)
+        return;
+    struct statx found = status;
+    tell_numbered_status(number, &status, ARGUMENT(*before, 3));
+    if (memcmp(&found, &status, size))
+        move_bytes(SYS_pwrite64, &status, size, address);
+}
+
+/* Its descriptor cannot be moved to a copy, as another program's would be. */
+static void check_exclusive_lock(int descriptor) {
+    char path[PATH_MAX];
+    const char *name = shared_name(descriptor, path);
+    if (name)
+        count_event(LOCKED_SHARED, name);
+}
+
 static void before_call(Thread *thread) {
     long result;
     if (move_registers(PTRACE_GETREGSET, &thread->saved) < 0)
@@ -265,8 +288,13 @@ static void before_call(Thread *thread) {
     if (find_file_call(NUMBER(registers))) {
         if (NUMBER(registers) == SYS_ftruncate)
             cut_old_file(ARGUMENT(registers, 0), ARGUMENT(registers, 1));
+        if (NUMBER(registers) == SYS_fchown)
+            owned(ARGUMENT(registers, 0), 0);
     } else if (asks_size(NUMBER(registers))) {
         ask_size(ARGUMENT(registers, 0), NULL);
+    } else if (NUMBER(registers) == SYS_flock) {
+        if (ARGUMENT(registers, 1) & LOCK_EX)
+            check_exclusive_lock(ARGUMENT(registers, 0));
     } else if (!thread->room) {
         long with[] = {0, ROOM_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0};
         for (int at = 0; at < 6; at++)
@@ -283,7 +311,11 @@ static void before_call(Thread *thread) {
 /* A program may count on finding its registers as it left them. */
 static void after_call(Thread *thread) {
     Registers now, registers = thread->saved;
-    if (asks_size(NUMBER(registers)) || move_registers(PTRACE_GETREGSET, &now) < 0)
+    if (move_registers(PTRACE_GETREGSET, &now) < 0)
+        return;
+    if (RESULT(now) == 0 && status_argument(NUMBER(registers)))
+        show_status(&registers);
+    if (asks_size(NUMBER(registers)) || NUMBER(registers) == SYS_flock)
         return;
     const FileCall *writing = find_file_call(NUMBER(registers));
     long result = RESULT(now);
@@ -417,8 +449,10 @@ bool stop_at_path_calls(void) {
     };
     struct sock_filter *end = add_stop(rules + 4, SYS_getdents64);
     end = add_stop(end, is_observed() ? SYS_connect : SYS_getcwd);
-    if (is_viewing())
+    if (is_viewing()) {
         end = add_stop(add_stop(end, SYS_fstat), SYS_lseek);
+        end = add_stop(add_stop(end, SYS_flock), SYS_fchown);
+    }
     for (const PathCall *call = path_calls; call->number >= 0; call++)
         end = add_stop(end, call->number);
     /* A write then takes 35 microseconds, and not 3. But any of them may find the disk full. */

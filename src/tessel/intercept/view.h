@@ -82,6 +82,7 @@ enum {
 };
 
 enum { POLLED = 'p', TRIED_LOCK = 'l', REPLACED = 'r' }; /* Events. `table.py` has the same letters. */
+enum { OPENED = 'w', LOCKED_SHARED = 'k' };
 enum { ASKED_SIZE = 'z', CONTENT = 'c', FIRST_READ = 'f', ONLY_TESTED = 'e' }; /* `purposes.c` */
 
 #define DATED (1u << 31) /* Of a private folder: the task has set its time. */
@@ -164,6 +165,8 @@ static inline bool is_dots(const char *name) { return !strcmp(name, ".") || !str
 /* Whether it is one of Tessel's stashes or drafts, which tasks must not find in folders. */
 static inline bool is_tessels(const char *name) { return !strncmp(name, ".tessel-", 8); }
 
+unsigned tessel_view_ask(uint64_t inode, unsigned how);
+
 #pragma GCC visibility push(hidden)
 
 /* system.c */
@@ -192,6 +195,8 @@ unsigned flags_of(const char *name);
 void each_flagged(void (*visit)(const char *name, unsigned flags, void *context), void *context);
 long read_start(const char *path, char *text, size_t size);
 long count_event(char event, const char *name);
+void note_opening(const char *name);
+bool find_shared_time(uint64_t inode, struct timespec *time);
 void note_listing(const char *folder, char *names, size_t size);
 void add_flags(const char *name, unsigned flags, const struct stat *found);
 
@@ -239,6 +244,16 @@ void note_appender(const Place *place, const void *caller);
 void note_cut(int descriptor);
 void ask_size(int descriptor, const void *caller);
 void ask_status(const Place *place, int at, const void *caller);
+
+/* statuses.c. Those that take a call's `result` return it. */
+void disguise(struct stat *status);
+int tell_status(int result, struct stat *status, const void *caller);
+int tell_extended_status(int result, struct statx *status, unsigned mask);
+int status_argument(long number);
+void tell_numbered_status(long number, void *status, unsigned mask);
+const char *shared_name(int descriptor, char *path);
+void note_dating(const Place *place);
+void note_dating_by_descriptor(int descriptor);
 
 /* descriptors.c */
 void lend(int descriptor);

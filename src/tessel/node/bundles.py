@@ -173,6 +173,7 @@ def _merge(pieces: list[tuple[list[int], Finished]]) -> Finished:
             for (tickets, _), outcome in zip(pieces, outcomes, strict=True)
         ],
         went_outside=any(outcome.went_outside for outcome in outcomes),
+        timed=dict(pair for outcome in outcomes for pair in outcome.timed.items()),
         rooted=[version for outcome in outcomes for version in outcome.rooted],
         placed=[ticket for outcome in outcomes for ticket in outcome.placed],
         raised=[ticket for outcome in outcomes for ticket in outcome.raised],

@@ -58,8 +58,7 @@ class Declaration(NamedTuple):
     mode: Mode
     depth: int  #: How many containers lie around what has the mode: 1 in `list[Write[T]]`.
     part: tuple[int, int] | None = None  #: Its position in a tuple of fixed length, and the length.
-    is_dated: bool = False  #: Whether the files at a path need their modification times.
-    sets_permissions: bool = False  #: Whether the code may give them unusual ones.
+    sets_permissions: bool = False  #: Whether the code may give its path unusual ones.
 
 
 class Use(NamedTuple):
@@ -80,8 +79,7 @@ class Shape:
         self.annotations: dict[str, object] = {}
         self.objects: list[Use] = []
         self.paths: list[Use] = []
-        self.dated: set[int | str] = set()  #: Keys of the paths whose files need their times.
-        self.permitting: set[int | str] = set()  #: And of those whose permissions the code sets.
+        self.permitting: set[int | str] = set()  #: Paths whose permissions the code sets.
         #: Defaults to pass explicitly, since they have a mode: positional ones, and by keyword.
         self.more_args: tuple[object, ...] = ()
         self.more_kwargs: dict[str, object] = {}
@@ -185,11 +183,10 @@ class Parameters:
                 shape.more_kwargs[name] = parameter.default
                 places = [name]
             for key, declaration in itertools.product(places, self.declarations[name]):
-                mode, depth, part, is_dated, sets_permissions = declaration
+                mode, depth, part, sets_permissions = declaration
                 if part is not None:
                     shape.tuples[key] = part[1]
                 use = Use(key if part is None else f"{key}[{part[0]}]", name, mode, depth)
-                shape.dated.update([use.key] if is_dated else [])
                 shape.permitting.update([use.key] if sets_permissions else [])
                 shape.add(use)
         return shape
@@ -216,8 +213,8 @@ def _suit_to_code(found: list[Declaration], function: Any, name: str) -> list[De
         return found
     if any(each.mode in KEEPING for each in found) and path_flow.wants_old_content(code, name):
         found = [each._replace(mode=KEEPING.get(each.mode, each.mode)) for each in found]
-    is_dated, sets = path_flow.wants_times(code, name), path_flow.sets_permissions(code, name)
-    return [each._replace(is_dated=is_dated, sets_permissions=sets) for each in found]
+    sets = path_flow.sets_permissions(code, name)
+    return [each._replace(sets_permissions=sets) for each in found]
 
 
 def scope_of(function: Any) -> dict[str, Any]:

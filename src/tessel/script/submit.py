@@ -73,7 +73,7 @@ Submit = Callable[[tuple[Any, ...], dict[str, Any]], Submitted]
 
 
 def _path_mode(use: Use, shape: Shape) -> int:
-    mode = _PATH_MODES[use.mode] | tree.DATED * (use.key in shape.dated)
+    mode = _PATH_MODES[use.mode]
     return mode | SETS_PERMISSIONS if mode & tree.WRITE and use.key in shape.permitting else mode
 
 

@@ -1,6 +1,7 @@
 """The process as it was before the script's first line. Light, so that it can be imported then."""
 
 import os
+import time
 
 from tessel.values import threads
 
@@ -11,6 +12,7 @@ _LOADERS = ("LD_", "GLIBC_TUNABLES", "MALLOC_")
 
 environment = dict(os.environ)
 directory = os.getcwd()
+started_ns = time.time_ns() - 10**7  #: No later file is older, though files' times lag by a tick.
 #: Whether results are kept for later runs, whose logs and files must be as if the tasks had run.
 is_reusable = False
 

@@ -15,7 +15,7 @@ import struct
 from bisect import bisect_right
 from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, lru_cache
 from os import lstat, stat_result  # By name: the script's process wraps `os.lstat`.
 from stat import S_IMODE, S_ISDIR, S_ISGID, S_ISLNK, S_ISREG, S_ISUID
 from typing import Any, NamedTuple
@@ -27,8 +27,6 @@ from tessel.wire.removal import remove as remove
 READ, WRITE, DIRECTORY = 1, 2, 4
 #: Added to a mode by the script: an earlier task wrote the path; the path's folder is missing.
 REPLACES, NO_FOLDER = 8, 16
-#: Added for a task that asks when its files were changed.
-DATED = 64
 #: Added for a write to a file that has other names or that the script is reading, or to
 #: a folder that holds one.
 LINKED = 128
@@ -36,8 +34,6 @@ LINKED = 128
 PERMISSIONS_SHIFT = 8
 #: Added if the script may not write one of the files. That holds for a task that runs as root too.
 PROTECTED = 1 << 29
-#: A tree with more gets its times only if it is `DATED`.
-MOST_DATED_ITEMS = 256
 #: The type of a path argument.
 STR, PATH, BYTES, PURE_PATH = range(4)
 
@@ -58,11 +54,13 @@ Signature = list[Item]
 class Stamp(NamedTuple):
     """What tasks have done to one file or folder of a tree."""
 
-    rank: int  #: In the order in which they wrote its files. 0 if it is the script's.
-    time_ns: int | None = None  #: A modification time that one of them set.
+    is_written: int  #: 0 if it is the script's, and else 1.
+    time_ns: int | None = None  #: A real modification time that one of them set or copied.
     is_fresh: bool = True  #: Whether the last of them wrote it.
     is_replaced: bool = False  #: Whether that one put another file in its place, if `LINKED`.
     owner: tuple[int, int] | None = None  #: A user and a group that they gave it, or -1 for either.
+    age: int = 0  #: By how many versions its writing came before the tree's.
+    later: int = 0  #: How many files the same task wrote after it.
 
 
 FRESH = Stamp(1)
@@ -252,8 +250,19 @@ def is_lone(end: Buffer) -> bool:
 
 
 def _encode_stamps(stamps: Stamps) -> bytes:
-    rows = {name: stamp[: None if stamp.owner else -1] for name, stamp in stamps.items()}
-    return marshal.dumps({name: tuple(row) for name, row in rows.items()}, 2)
+    return marshal.dumps({name: tuple(stamp) for name, stamp in stamps.items()}, 2)
+
+
+@lru_cache(maxsize=2)
+def _decode_stamps(encoded: bytes) -> Stamps:
+    """Rows with no `later` start with a rank in the order of writing."""
+    rows = marshal.loads(encoded)
+    if (last := max(row[0] for row in rows.values())) <= 1:
+        return {name: Stamp(*row) for name, row in rows.items()}
+    return {
+        name: Stamp(min(rank, 1), *rest)._replace(later=last - rank)
+        for name, (rank, *rest) in rows.items()
+    }
 
 
 def pack_one(mode: int, content: Buffer) -> bytes:
@@ -345,9 +354,7 @@ class Tree:
         if isinstance(self._data, Packed):
             return self._data.stamps
         encoded = self._data[self._contents_end : self._index_start()]
-        return (
-            {name: Stamp(*row) for name, row in marshal.loads(encoded).items()} if encoded else {}
-        )
+        return _decode_stamps(bytes(encoded)) if encoded else {}
 
     @property
     def needs_folder(self) -> bool:
@@ -423,6 +430,9 @@ class Tree:
         """Return the packed bytes of one file or link."""
         at = self._index.positions[part]
         return pack_one(self.items[at][1], self._content(at))
+
+    def names_within(self, part: str) -> list[str]:
+        return [self.items[position][0] for position in self._index.within(part)]
 
     def names_in(self, part: str) -> set[str]:
         return {self.items[at][0][len(part) + 1 :] for at in self._index.children.get(part, ())}

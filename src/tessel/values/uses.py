@@ -48,7 +48,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     given_names: list[str] = []  #: Those in a listed folder that did not come from the disk,
     declared_names: list[str] = []  #: and those that its digest leaves out.
     changed_ns: int = 0  #: Of a large file: the time of its status, which no copy keeps.
-    mode: int = 0  #: Of a file on disk that the task asked about, or tried to run.
+    mode: int = 0  #: Of a file on disk.
     old: Old = Old.NONE
     content: bytes = b""  #: Of an old file that the task was given, packed, unless it is large.
     is_lock: bool = False  #: It took this, and then wanted an untracked path before its turn.
@@ -60,6 +60,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     is_of_size: bool = False
     is_kept: bool = False  #: A library read it, and will not again; see `worker.files.read_once`.
     is_of_import: bool = False  #: The same, before the node's workers began.
+    time_ns: int | None = None  #: The file's, if the task may have read that.
 
     @property
     def is_listing(self) -> bool:

@@ -32,8 +32,9 @@ REPLACING_DIGITS = re.compile(rb"\0<replacing ([0-9a-f]+)>")
 #: space for each, with its size unless it is pending. Not even its own length is in a fingerprint.
 OLD_SIZES, OLD_SIZES_FOUND = b"\0<sizes %d%s>", re.compile(rb"\0<sizes (\d+)((?: \d*)+)>")
 #: Last come the times of the script's own files, in the same form, and in no fingerprint either.
-#: For each such input there is a space, its position, a colon, and `Snapshot.times`.
-TIMES, TIMES_FOUND = b"\0<times %d%s>", re.compile(rb"\0<times (\d+)((?: \d+:[0-9a-f]+)+)>")
+#: For each such input there is a space, its position, two digests and `values.times.Times`, with a
+#: colon after the position and after the digests. The second digest leaves out this run's times.
+TIMES, TIMES_FOUND = b"\0<times %d%s>", re.compile(rb"\0<times (\d+)((?: \d+:\w*:[^ >]+)+)>")
 TIMES_MARK = TIMES[:8]
 #: Before an untracked path, this asks for the opposite: to follow a folder that is in TMPDIR.
 WATCHED = b"+"
@@ -220,6 +221,8 @@ class Outcome(Record):
     #: Versions that hold the text of the job's folder; see `worker.rooting`.
     rooted: list[int] = msgspec.field(default_factory=list)
     went_outside: bool = False  #: A call connected to a server, or changed an untracked path.
+    #: The tickets of calls that may have read an input's time, and whether that is sure.
+    timed: dict[int, bool] = msgspec.field(default_factory=dict)
 
 
 class Finished(Message):

@@ -169,6 +169,7 @@ def _finished(unit: _Unit, outcome: Outcome, parts: list[Part]) -> Finished:
     outcome.reports = unit.body.reports(outcome.stored)
     outcome.placed = unit.outputs.placed[:]
     outcome.went_outside = bool(_take_outings())
+    outcome.timed = unit.outputs.timed.copy()
     outcome.rooted = unit.outputs.rooted[:]
     outcome.raised = unit.outputs.raised[:]
     outcome.is_doubtful = unit.outputs.is_doubtful and not outcome.continuing

@@ -66,6 +66,9 @@ class Inputs:
             with contextlib.suppress(OSError):  # A task has closed it.
                 os.close(self._pinned.popitem()[1])
 
+    def has(self, version: int) -> bool:
+        return version in self._inline or version in self._places
+
     def identity(self, version: int) -> tuple[int, int]:
         """Return a key for caches. A version's number is not one: a lost attempt may differ."""
         if version in self._inline:
@@ -200,6 +203,7 @@ class Outputs:
     def __init__(self, folder: str) -> None:
         self.placed: list[int] = []  #: As in an `Outcome`.
         self.rooted: list[int] = []
+        self.timed: dict[int, bool] = {}
         self.raised: list[int] = []
         self.is_doubtful = False
         self.bases: dict[int, list[int]] = {}

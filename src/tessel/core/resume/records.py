@@ -15,6 +15,7 @@ from tessel.core.copies import Copies, Pack
 from tessel.core.extents import FREED, Extents
 from tessel.core.fingerprints import Fingerprints
 from tessel.core.ledger import Batch, Done, Seen
+from tessel.core.seen_times import SeenTimes
 from tessel.wire.ground import Ground
 
 #: The `batch` of a record that may not be used, and of record 0, which stands for none.
@@ -64,12 +65,13 @@ class Records(Table):
     batch: Column  #: Which of the ledger's batches has it.
     epoch: Column  #: Of the last run that ran it, if only to make an output again.
     context: Column  #: 0 unless its results may depend on that.
+    timed: Column  #: Its position in `times`.
     place: Column  #: Its task number in its own run.
     under: Column  #: The record that had that place before.
     met: Column  #: Whether it has met its call, or never can.
 
     LAYOUT: ClassVar = {
-        **dict.fromkeys(("first", "batch", "epoch", "place", "under"), "i"),
+        **dict.fromkeys(("first", "batch", "epoch", "place", "under", "timed"), "i"),
         "context": "Q",
         "met": "B",
     }
@@ -83,6 +85,7 @@ class Records(Table):
         self.remade: dict[int, int] = {}
         self.digests: defaultdict[str, set[int]] = defaultdict(set)  #: Of code, by name.
         self.grounds: dict[int, Ground] = {}  #: Of those that did not run on bare ground.
+        self.times: list[SeenTimes | None] = [None]
         self.varying: set[str] = set()  #: Names of functions.
         self.seen: dict[int, Seen] = {}  #: The failures that calls can find.
         self._failed: set[int] = set()  # While loading: the others.
@@ -126,6 +129,12 @@ class Records(Table):
                 self.context[by_task[task]] = context
         if grounds := dict(entry for unit in batch.units for entry in unit.grounds):
             self.grounds |= {r: grounds[t] for t, r in zip(tasks, new, strict=True) if t in grounds}
+        if times := [entry for unit in batch.units for entry in unit.times]:
+            by_task = dict(zip(tasks, new, strict=True))
+            positions = dict(zip({seen for _, seen in times}, count(len(self.times))))
+            self.times += positions
+            for task, seen in times:
+                self.timed[by_task[task]] = positions[seen]
         if self.count > self._evicted_at + _EVICTED_AFTER:
             self._evicted_at = self.count
             self.evict()

@@ -86,6 +86,7 @@ class Resume:
         known = list(filter(None, found))
         are_plain = not (records.varying or any(gather(records.context, known)))
         are_plain &= not (graph.has_grounds and any(map(any, map(graph.ground, rows))))
+        are_plain &= not any(gather(records.timed, known))
         are_plain &= records.grounds.keys().isdisjoint(known)
         are_plain &= records.seen.keys().isdisjoint(known)
         are_valid = are_plain and self._read_the_same(known, list(compress(inputs, found)))
@@ -233,6 +234,9 @@ class Resume:
         context = records.context[record]
         if context not in (0, graph.root) and context ^ graph.context(task) not in (0, graph.root):
             return "its scratch paths, the order of its files, or the job's folder have changed"
+        times = records.times[records.timed[record]]
+        if times and not times.agree_with(graph.times(task, is_sure=times.is_sure)):
+            return "it may have read its files' times, which have changed"
         if not self._suits(record, graph.ground(task) if graph.has_grounds else Ground()):
             return "a path that it writes holds something else now, or has lost its folder"
         if records.may_be_needed_in_vain(record, graph.kinds[graph.tasks.kind[task]].name):

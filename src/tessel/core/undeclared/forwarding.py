@@ -109,6 +109,7 @@ class Forwarding:
         body.untracked, body.retired = self.untracked, retired
         if revived:
             body.remade = [graph.tasks.ticket[task] for task in plan.tasks if task in revived]
+            plan.needed.update(filter(self._is_there, body.remade))  # See `worker.files.order`.
         self.reserve.prepare(plan)
         self.priming.prepare(plan, revived)
         if not self._order.last_user:

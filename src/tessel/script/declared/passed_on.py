@@ -316,8 +316,6 @@ def _inherit(shape: Shape, passings: list[_Passing], text: _Text) -> Shape:
         uses, places, inners = zip(*found[key], strict=True)
         if one := _combine(uses, places, text):
             shape.add(one._replace(key=key, name=names.get(key, one.name)))
-            if any(each.key in inner.dated for each, inner in zip(uses, inners, strict=True)):
-                shape.dated.add(key)
             if any(each.key in inner.permitting for each, inner in zip(uses, inners, strict=True)):
                 shape.permitting.add(key)
     return shape

@@ -1,7 +1,7 @@
 """Modification times for published files, in the order in which their tasks were called.
 
 Scripts pick the newest restart file by its time, but files reach the disk in any order. So one that
-comes after a later task's is dated just before that.
+comes after a later task's, or after one that the script wrote later, is dated just before that.
 
 Times come from the clock of the file system that the file goes to. One that keeps only whole
 seconds cannot show the order of tasks that ended together. If the user's code asks for times, each
@@ -10,22 +10,28 @@ task gets a second of its own there, even in the future, and the script's own fi
 
 import os
 import threading
+import time
 from array import array
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from functools import cache
 from os import lstat, utime  # By name, because the ones in `os` get wrapped.
 from stat import S_ISREG
+from typing import NamedTuple
 
 from tessel.ambient import variables
+from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import are_same
 from tessel.script.files.probes import exists
-from tessel.values import clocks
+from tessel.values import clocks, origin
 from tessel.values.tree import FRESH, Tree
 
 _STEP_NS = 1000  # For each version. A float of seconds can just show it, and no call is quicker.
 _LOCAL = -1  # In place of a device, for all whose clocks are fine and agree with this machine's.
+_USUAL_RANKS = 16  # Times for each version, if there is room, before its files are known.
+_TICK_NS = 10**7
 _OPEN_AT_ONCE = 16  # How many of the script's latest files may still be growing.
 
 
@@ -40,7 +46,8 @@ class _Timeline:
     def reach(self, ticket: int, ranks: int, now: int) -> None:
         """Leave room for each version up to this one, before `now` if there is enough."""
         if (steps := ticket - self.tickets[-1]) > 0:
-            step = max(_STEP_NS, min(_STEP_NS * ranks, (now - self.times[-1]) // steps))
+            wanted = _STEP_NS * max(ranks, _USUAL_RANKS)
+            step = max(_STEP_NS, min(wanted, (now - self.times[-1]) // steps))
             self.add(ticket, max(self.times[-1] + steps * step, now), step)
 
     def add(self, ticket: int, when: int, step: int) -> None:
@@ -55,9 +62,27 @@ class _Timeline:
         last = max(last, self.times[at - 1])  # No second was set aside for this task.
         return range(last + 1 - self._steps[at], last + 1)
 
+    def version_at(self, when: int) -> int:
+        """Return the last whose times are all no later."""
+        if (at := bisect_right(self.times, when)) >= len(self.tickets):
+            return self.tickets[-1]
+        return max(
+            self.tickets[at - 1], self.tickets[at] + (when - self.times[at]) // self._steps[at]
+        )
+
+
+class Lineup(NamedTuple):
+    """Where a version stands, for those of its files that were written with earlier ones."""
+
+    version: int
+    first: int  #: Those before it were on disk at its path.
+    span_of: Callable[[int], range] | None  #: None if most versions have no times of their own.
+
 
 class Dates:
-    def __init__(self) -> None:
+    def __init__(self, next_ticket: Callable[[], int]) -> None:
+        self._next_ticket = next_ticket
+        self._clocks: dict[int, tuple[int, int]] = {}  # By device: its lead, and its resolution.
         self._timelines = {_LOCAL: _Timeline()}  # By device.
         self._of_folder: dict[str, _Timeline] = {}  # For the paths of the latest `reach`.
         self._ahead: tuple[_Timeline, int] | None = None  # One that is, and its resolution.
@@ -86,8 +111,22 @@ class Dates:
         """Return the times that a task's files may have, at a path of the latest `reach`."""
         return self._of_folder[os.path.dirname(path)].of(ticket)
 
+    def lineup(self, path: str, version: int, first: int) -> Lineup:
+        timeline = self._of_folder[os.path.dirname(path)]
+        is_ahead = self._ahead and self._ahead[0] is timeline
+        return Lineup(version, first, None if is_ahead else timeline.of)
+
+    def versions_at(self, path: str, times: Iterable[int]) -> dict[int, int]:
+        """Return those of a path's times that are from this run, each with the version before."""
+        timeline = self._timelines[_LOCAL]
+        if any(each is not timeline for each in list(self._timelines.values())):
+            timeline = self._timelines.get(_locate(path)[0], timeline)
+        first, last = (run := this_run()).start, max(run.stop, timeline.times[-1])
+        return {when: timeline.version_at(when) for when in times if first <= when <= last}
+
     def saw_write(self, path: str) -> None:
         """The script is about to write a file, which must not seem older than tasks' files."""
+        self._reach_script(os.path.dirname(path))
         if self._ahead:
             timeline, resolution = self._ahead
             timeline.add(timeline.tickets[-1], timeline.times[-1] + resolution, resolution)
@@ -101,6 +140,21 @@ class Dates:
                 if status.st_ctime_ns == status.st_mtime_ns < when and S_ISREG(status.st_mode):
                     utime(path, ns=(when, when))
 
+    def _reach_script(self, folder: str) -> None:
+        """Put all calls so far before the present, and all others after it."""
+        last, (device, folder) = self._next_ticket() - 1, _locate(folder or "/")
+        if device not in self._clocks:
+            now, resolution, is_local = self._read_clock(device, folder)[1]
+            self._clocks[device] = 0 if is_local else now - time.time_ns(), resolution
+        lead, resolution = self._clocks[device]
+        is_asked = variables.is_watched(variables.TIMES)
+        if (timeline := self._timelines.get(device)) and not (is_asked and resolution > _STEP_NS):
+            timeline.reach(last, 1, clocks.local().now_ns + lead - _STEP_NS)
+            while is_asked and 0 <= timeline.times[-1] - clocks.local().now_ns - lead < _TICK_NS:
+                time.sleep(0.0005)
+            if timeline.times[-1] < (now := clocks.local().now_ns + lead):
+                timeline.add(last, now, _STEP_NS)
+
     def _read_clock(self, device: int, folder: str) -> tuple[_Timeline, clocks.Reading]:
         local = self._timelines[_LOCAL]
         try:
@@ -109,6 +163,18 @@ class Dates:
             return self._timelines.get(device, local), clocks.local()
         is_local = reading.is_local and reading.resolution_ns <= _STEP_NS
         return self._timelines.setdefault(device, local if is_local else _Timeline()), reading
+
+
+def this_run() -> range:
+    """Return the times that files can have got since the script began."""
+    least, most = _leads()
+    return range(origin.started_ns + least, time.time_ns() + most)
+
+
+@cache
+def _leads() -> tuple[int, int]:
+    with unwatched:
+        return min(0, clocks.least_lead(origin.directory)), max(0, clocks.lead(origin.directory))
 
 
 def _locate(folder: str) -> tuple[int, str]:
@@ -120,24 +186,41 @@ def _locate(folder: str) -> tuple[int, str]:
 
 
 def last_rank(content: Tree) -> int:
-    return max((stamp.rank for stamp in content.stamps.values()), default=1) or 1
+    """Return how many times a tree's files may need."""
+    return len({(each.age, each.later) for each in (FRESH, *content.stamps.values())})
 
 
-def times_in(content: Tree, span: range, staged: str, old: str) -> dict[str, int]:
+def times_in(
+    content: Tree, span: range, lineup: Lineup | None, staged: str, old: str
+) -> dict[str, int]:
     """Return each file's time, for a tree at `staged` that is to replace the one at `old`."""
-    times, last = {}, last_rank(content)
-    for name, mode, _ in content.items:
-        if not S_ISREG(mode):
-            continue
-        rank, given, is_fresh, *_ = content.stamps.get(name, FRESH)
-        if (
-            not is_fresh
-            and exists(old + name)
-            and (not rank or are_same(staged + name, old + name))
+    files = (name for name, mode, _ in content.items if S_ISREG(mode))
+    stamps = {name: content.stamps.get(name, FRESH) for name in files}
+    moments = sorted({(stamp.age, stamp.later) for stamp in stamps.values()})
+    version, first, span_of = lineup or (0, 0, None)
+    if span_of and all(age < version for age, _ in moments):  # An edit can have taken calls away.
+        latest = dict(moments)
+        made_up = {(a, b): _part(span_of(version - a), b, latest[a] + 1) for a, b in moments}
+    else:
+        made_up = {moment: _part(span, at, len(moments)) for at, moment in enumerate(moments)}
+    times = {}
+    for name, stamp in stamps.items():
+        was_there = not stamp.is_fresh and version - stamp.age < first and exists(old + name)
+        if (was_there and are_same(staged + name, old + name)) or (
+            not stamp.is_written and exists(old + name)
         ):
-            given = lstat(old + name).st_mtime_ns
-        times[name] = span[-1] - len(span) * (last - rank) // last if given is None else given
+            times[name] = lstat(old + name).st_mtime_ns
+        else:
+            times[name] = (
+                made_up[stamp.age, stamp.later] if stamp.time_ns is None else stamp.time_ns
+            )
     return times
+
+
+def _part(span: range, later: int, count: int) -> int:
+    """Return the time that leaves room for so many later ones, out of `count`."""
+    is_roomy = count * _STEP_NS <= len(span) < _TICK_NS
+    return span[-1] - (later * _STEP_NS if is_roomy else len(span) * later // count)
 
 
 def set_times(path: str, times: dict[str, int]) -> None:

@@ -42,6 +42,7 @@ from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.table import Entry, Table
+from tessel.script.files.times import DiskTimes
 from tessel.script.files.undeclared.looks import How, Looks
 from tessel.script.files.updates import Base
 from tessel.script.files.vigils import Vigils
@@ -51,7 +52,6 @@ from tessel.values.nodes import ATOMS
 from tessel.values.sights import status_of
 from tessel.values.tree import (
     BYTES,
-    DATED,
     DIRECTORY,
     LINKED,
     NO_FOLDER,
@@ -225,10 +225,16 @@ class Describer:
             description = grounds.attach(description, bare + replacing, self._inputs)
         return description, self._inputs, count
 
-    def _note_times(self, path: str) -> None:
-        """The call's next input is what the disk has at a path."""
-        if times := self._snapshots.known[path].times:
-            self._times.append(b" %d:%s" % (len(self._inputs), times))
+    def _note_times(self, path: str, mode: int, entry: Entry | None = None) -> None:
+        """The call's next input is what an entry has at a path, or else what the disk has."""
+        times: DiskTimes | None = entry.times if entry else self._snapshots.known[path].times
+        # Outputs get new times in each run, and the next one finds them in its WriteDirs.
+        is_ground = self._link.is_reusable and (entry.mode if entry else mode) & _MERGING
+        dates = self._publisher.dates
+        if text := times and times.text(
+            path, dates, is_on_disk=not entry, is_compared=not is_ground
+        ):
+            self._times.append(b" %d:%s" % (len(self._inputs), text))
 
     def _old_size(self, path: str) -> bytes:
         status = None if path in self._entries else status_of(path)
@@ -249,8 +255,10 @@ class Describer:
         entry = Entry(version, ticket, mode, entries.keys().isdisjoint(name.parents))
         base = self._bases.pop(path, None)
         if snapshot := self._snapshots.known.get(path):
-            entry.links = snapshot.links
+            entry.links, entry.times = snapshot.links, snapshot.times if mode & READ else None
             self._snapshots.forget(path)
+        if not entry.guarded:
+            entry.times = entries[self._table.above(path)[0]].times
         self._table.add(path, entry)
         if entry.guarded and exists(path):
             entry.guarded = False
@@ -392,9 +400,9 @@ class Describer:
             or path in self._below
             or entry.ticket in self._publisher.caught
         ):
-            if mode & (WRITE | DATED) or (version := self._unchanged_file(name)) is None:
+            if mode & WRITE or (version := self._unchanged_file(name)) is None:
                 return self._general_path(mode, form, spelling, name)
-            self._note_times(path)
+            self._note_times(path, mode)
         else:
             version = entry.version
             if entry.links and mode & READ:
@@ -405,6 +413,8 @@ class Describer:
                 mode = self._note_write(name, mode)
                 if not mode & READ:
                     return mode, form, spelling, name.route, ()
+            if entry.times:
+                self._note_times(path, mode, entry)
         self._inputs.append(version)
         return mode, form, spelling, name.route, _WHOLE
 
@@ -490,7 +500,7 @@ class Describer:
             mode |= READ | (mode & WRITE and REPLACES)
         if is_scripts and mode & _PERMISSIONS:  # The operation itself decides what becomes of them.
             mode = mode & ~_PERMISSIONS | READ
-        sources = self._sources(path, top) if mode & READ else ()
+        sources = self._sources(path, top, mode) if mode & READ else ()
         if mode & WRITE and top is None:
             self._bases.pop(path, None)
             if mode & READ and sources[:1] == _WHOLE:
@@ -505,12 +515,6 @@ class Describer:
             self._snapshots.distrust(path)
         if mode & WRITE:
             mode = self._note_write(name, mode)
-        if mode & DATED and top is None and sources:
-            with unwatched:
-                times = tuple(
-                    (part, status.st_mtime_ns) for part, status in walk(path, self._hidden)
-                )
-            return mode, form, spelling, name.route, sources, times
         described = mode, form, spelling, name.route, sources
         if self._link.is_reusable and declared & (READ | WRITE | BY_SCRIPT) == WRITE:  # noqa: SIM102
             if top is None and path not in self._below and not path.startswith(self._scratch.root):
@@ -576,10 +580,11 @@ class Describer:
                     mode |= READ
         return mode
 
-    def _sources(self, path: str, top: str | None) -> tuple[tuple[str, str], ...]:
+    def _sources(self, path: str, top: str | None, mode: int) -> tuple[tuple[str, str], ...]:
         sources, entries = [], self._entries
         if top is not None:
             if not entries[top].mode & GONE:
+                self._note_times(path, mode, entries[top])
                 self._inputs.append(entries[top].version)
                 self._linked += entries[top].links
                 sources.append((path[len(top) :], ""))
@@ -588,10 +593,11 @@ class Describer:
                 version = self.vigils.take(path, self._hidden)
             if version is not None:
                 self._linked += self._snapshots.known[path].links
-                self._note_times(path)
+                self._note_times(path, mode)
                 self._inputs.append(version)
                 sources.append(("", ""))
         for inside in self._table.inside(path):
+            self._note_times(inside, mode, entries[inside])
             self._inputs.append(entries[inside].version)
             self._linked += entries[inside].links
             sources.append(("", inside[len(path) :]))

@@ -4,7 +4,7 @@ import os
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from typing import NamedTuple
 
-from tessel.script.files.dates import set_times, times_in
+from tessel.script.files.dates import Lineup, set_times, times_in
 from tessel.script.files.merge import changed_meanwhile
 from tessel.script.files.probes import MAX_SEPARATE_SYNCS, exists, sync_file_system
 from tessel.script.files.updates import Base, Update
@@ -18,6 +18,7 @@ class Layer(NamedTuple):
     span: range | None = None  #: The times for its files.
     ticket: int = 0  #: Of the task that wrote it.
     spare: str = ""  #: A finished file with all of the content, that may be given the path's name.
+    lineup: Lineup | None = None
 
 
 class Unsynced:
@@ -60,14 +61,14 @@ def prepare_update(
 
 
 def build(path: str, layers: list[Layer], old: str) -> None:
-    for place, layer, span, *_ in layers:
+    for place, layer, span, _, _, lineup in layers:
         if place:
             tree.remove(path + place)
             if layer.needs_folder:
                 os.makedirs(os.path.dirname(path + place), exist_ok=True)
         layer.extract(path + place, time_ns=span[-1] if span else None)
         if span and layer.stamps and layer.items:
-            set_times(path + place, times_in(layer, span, path + place, old + place))
+            set_times(path + place, times_in(layer, span, lineup, path + place, old + place))
 
 
 def adopt(layer: Layer, path: str) -> bool:

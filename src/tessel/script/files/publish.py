@@ -77,7 +77,7 @@ class Publisher:
         self.spoiled: dict[str, str] = {}  #: Paths that must not be published, and why.
         #: For a path that had a file on disk, the ticket and line of the first task to write it.
         self.overwriting: dict[str, tuple[int, str]] = {}
-        self.dates = Dates()
+        self.dates = Dates(lambda: link.next_ticket)
         self.fetched_bytes = 0  #: Of the versions that were not staged.
         # The disk's lock guards these two.
         self._shown: dict[str, _Shown] = {}
@@ -319,11 +319,11 @@ class Publisher:
         if not placed:
             return
         disk, entries = self._disk, self._table.entries
-        tickets = {each.path: each.ticket for group, _ in placed for each in group}
+        versions = {each.path: each.version for group, _ in placed for each in group}
         ranks = max(last_rank(content) for _, contents in placed for content in contents)
         lendable = []
         with disk.publishing(has_asked=is_ahead):
-            self.dates.reach(tickets, self._tickets(), ranks)
+            self.dates.reach(versions, self._versions(), ranks)
             layers = {group[0].path: self._layers(group, contents) for group, contents in placed}
             for one in {top.rpartition("/")[0]: top for top in layers}.values() if is_ahead else ():
                 disk.expect_ahead(one)
@@ -353,9 +353,12 @@ class Publisher:
     def _layers(self, group: Group, contents: list[Tree]) -> list[Layer]:
         top, layers = group[0].path, []
         for each, content in zip(group, contents, strict=True):
-            span = self.dates.of(top, each.ticket)
+            span, entry = self.dates.of(top, each.version), self._table.entries[top]
+            lineup = self.dates.lineup(
+                top, each.version, min([entry.first, *entry.absorbed.values()])
+            )
             spare = content.spare if isinstance(content, StagedTree) else ""
-            layers.append(Layer(each.path[len(top) :], content, span, each.ticket, spare))
+            layers.append(Layer(each.path[len(top) :], content, span, each.ticket, spare, lineup))
             if not isinstance(content, StagedTree):
                 self.fetched_bytes += sum(size for _, _, size in content.items)
             elif content.is_lent:  # A stopped run's output is taken back, and needs no more room.
@@ -383,9 +386,9 @@ class Publisher:
             self._shown[each.path] = _Shown(checksum_of(layer.content), tuple(files))
             files = []
 
-    def _tickets(self) -> Iterator[int]:
+    def _versions(self) -> Iterator[int]:
         for entry in list(self._table.entries.values()):
-            yield entry.ticket
+            yield entry.version
 
     def _take_out(self, group: Group) -> None:
         """The script now knows that the group is on disk, unless it is spoiled."""

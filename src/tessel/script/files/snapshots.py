@@ -4,7 +4,6 @@ The first few are copied to TMPDIR, so that nothing at all can change them under
 that, large files are lent: see `tessel.script.files.loans`.
 """
 
-import marshal
 import os
 import time
 from collections import OrderedDict
@@ -17,11 +16,12 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.loans import may_lend
 from tessel.script.files.probes import exists, refuse_placeholder
 from tessel.script.files.table import Table
+from tessel.script.files.times import DiskTimes
 from tessel.script.files.updates import Base, digests_of
 from tessel.script.link import Link
-from tessel.store.bare import BARE_FROM_BYTES
 from tessel.store.parts import checksum_all
 from tessel.values import tree
+from tessel.values.sights import status_of
 from tessel.wire.work import LARGE_BYTES
 
 _MAX_REMEMBERED = 65536
@@ -54,7 +54,7 @@ class _Snapshot:
         self.links: tuple[str, ...] = ()  #: Where the links in it lead, if out of it.
         self.digests: dict[str, int] = {}  #: Of its items, by name.
         self.is_database = False
-        self.times = b""  #: Of its items by name, marshalled and in hex. Empty if it has too many.
+        self.times = DiskTimes("", {}, ())
 
     def base(self) -> Base:
         return Base({item[0]: item for item in self.untrusted}, self.digests.copy())
@@ -67,6 +67,13 @@ def _outward_links(path: str, packed: tree.Packed) -> tuple[str, ...]:
         if S_ISLNK(mode)
     )
     return tuple(goal for goal in goals if not f"{goal}/".startswith(path + "/"))
+
+
+def _times(path: str, signature: tree.Signature) -> DiskTimes:
+    folders = {item[0]: status_of(path + item[0]) for item in signature if S_ISDIR(item[1])}
+    times = {item[0]: item[3] for item in signature if item[0] not in folders}
+    times |= {name: status.st_mtime_ns for name, status in folders.items() if status}
+    return DiskTimes(path, times, set(folders))
 
 
 class Snapshots:
@@ -131,12 +138,7 @@ class Snapshots:
         snapshot.links = _outward_links(path, packed)
         if snapshot.untrusted != signature:
             is_fine = all(item[4] % 10**9 for item in signature if item[4])
-            snapshot.untrusted, snapshot.times = signature, b""
-            # A task's large output is read from the store's own file, which has its own time.
-            is_linked = snapshot.version > 0 and signature[0][2] >= BARE_FROM_BYTES
-            if len(signature) <= tree.MOST_DATED_ITEMS and not is_linked:
-                times = {item[0]: item[3] for item in signature if not S_ISDIR(item[1])}
-                snapshot.times = marshal.dumps(times, 2).hex().encode()
+            snapshot.untrusted, snapshot.times = signature, _times(path, signature)
             snapshot.settles_at = seen_at + (_FINE_TICK_NS if is_fine else _COARSE_TICK_NS)
         is_settled = seen_at > snapshot.settles_at and not is_volatile
         snapshot.signature = snapshot.untrusted if is_settled else []

@@ -11,6 +11,7 @@ from typing import Generic, TypeVar
 
 from tessel.script.files.names import parents
 from tessel.script.files.operands import GONE, LEAVES_FOLDER
+from tessel.script.files.times import DiskTimes
 
 T = TypeVar("T")
 _NONE: Mapping[str, int] = {}
@@ -29,6 +30,7 @@ class Entry:
         "patience",
         "permissions",
         "ticket",
+        "times",
         "version",
     )
 
@@ -40,6 +42,7 @@ class Entry:
         #: The same, for the entries inside it that it has replaced.
         self.absorbed: Mapping[str, int] = _NONE
         self.links: tuple[str, ...] = ()  #: Those of the folder on disk that it descends from.
+        self.times: DiskTimes | None = None  #: The same.
         #: See `tessel.script.files.showing`. It waits for `patience` seconds before it notices it.
         self.is_noticed, self.patience = False, 0.0
         #: Once it has been shown: the unusual ones that the old content's files had, by name.

@@ -65,8 +65,6 @@ _BY_TIME = re.compile(
     r"""|['"]ls['"], *(['"]-\w+['"], *)*['"]-[a-zA-Z]*t|['"]-newer['"]"""
 )
 _STARTING = words("subprocess system popen Popen check_output check_call getoutput")
-_COPYING = words("copy2 copytree copystat")
-_ARCHIVING = words("make_archive tarfile zipfile TarFile ZipFile")
 
 
 def verb(function: ast.expr) -> str:
@@ -309,18 +307,6 @@ def only_looks(call: ast.Call, names: Names) -> bool:
     if name in _OPENING:
         return all(getattr(mode, "value", None) in _READ_MODES for mode in modes_of(call, names))
     return name in _ASKING | _READING | LISTING or name.startswith(("read", "load", "open_"))
-
-
-def wants_times(code: CodeType, parameter: str) -> bool:
-    """Say whether code that is given a path asks for any file's time, or makes an archive.
-
-    Copying a time counts only if some code asks for one, since inputs that the script makes anew
-    on each run would otherwise keep a job from resuming.
-    """
-    used = {verb(node) for node, _ in _nodes(code, parameter) if isinstance(node, ast.expr)}
-    is_copied = bool(used & _COPYING) and any(map(asks_times, _files_of(code)))
-    is_asked = bool(used & _STARTING) and any(map(_commands_ask_times, _files_of(code)))
-    return is_copied or is_asked or bool(used & (_TIMES | _ARCHIVING))
 
 
 def asks_times(file: str) -> bool:

@@ -1,6 +1,5 @@
 """What a worker knows of a private tree, so that a call costs what it changes there."""
 
-import os
 from stat import S_IRUSR, S_ISDIR, S_ISLNK, S_ISREG
 
 from tessel.store.parts import checksum
@@ -8,6 +7,7 @@ from tessel.store.recipes import BLOCK_BYTES, Recipe
 from tessel.values import tree
 from tessel.values.census import Census, Changes, differs
 from tessel.values.tree import Buffer, Packed
+from tessel.worker.files.dating import Dated
 from tessel.worker.files.stamps import Stamper
 
 _WATCHED_FROM_ITEMS, _WATCHED_FROM_BYTES = 32, 2**20
@@ -25,8 +25,7 @@ class Stock:
 class Catalog:
     """It goes with its tree, from call to call."""
 
-    def __init__(self, time_ns: int, skip: set[str] | tuple[()] = ()) -> None:
-        self.time_ns = time_ns  #: The made-up time of its files.
+    def __init__(self, skip: set[str] | tuple[()] = ()) -> None:
         self.census = Census(skip)
         self.checksums: dict[str, list[int]] = {}  #: Of the blocks of items, where known.
         self.stamper: Stamper | None = None  #: Once it has been an output.
@@ -35,9 +34,11 @@ class Catalog:
         self.whole: tuple[int, int] | None = None
         self.key: object = None  #: Of the stored version that it equals, if it is worth caching.
         self.listed: str | None = None  #: The path under which the script knows all its names.
-        self.given: tree.Stamps = {}  #: Those that it came with, if it is only read.
+        self.given: tree.Stamps = {}  #: Those that it came with,
+        self.usual = tree.FRESH  #: and that of all its other items.
+        self.dated: Dated | None = None
         self.has_folder = False  #: Whether the path's folder is sure to be there.
-        self.young: set[str] | None = set()  #: Items with other times. None: any may have.
+        self.young: set[str] = set()  #: Items that have got other times since it was `dated`.
 
     @property
     def size(self) -> int:
@@ -49,26 +50,24 @@ class Catalog:
             return tree.ONLY_FOLDER
         return self.stamper.stamps() if self.stamper else {}
 
+    def stamp_of(self, name: str) -> tree.Stamp:
+        return self.stamper.of(name) if self.stamper else self.given.get(name, self.usual)
+
     def pack(self, path: str, *, appended: bool = False) -> Packed:
         return Packed(path, appended=appended).stamp(self.stamps)
 
     def copy(self) -> "Catalog":
         """Return the catalog of a copy of the tree."""
-        other = Catalog(self.time_ns)
-        other.stamper, other.young = self.stamper, None
+        other = Catalog()
+        other.stamper = self.stamper
         return other
 
     def open(self, path: str, *, may_last: bool) -> None:
         """Get the tree ready for a call. If it `may_last` beyond that, it is worth a watch."""
         census = self.census
-        if self.young is None:
-            self.young = {name for name, _ in tree.walk(path)}
-        for name in self.young:
-            os.utime(path + name, ns=(self.time_ns, self.time_ns), follow_symlinks=False)
         changes = census.update(path)
         for name in changes.keys() - self.young if self.checksums else ():
             self.checksums.pop(name, None)
-        self.young = set()
         count = len(census.items)
         if may_last and count > 1 and not census.is_watched:  # noqa: SIM102
             if count >= _WATCHED_FROM_ITEMS or self.size >= _WATCHED_FROM_BYTES:
@@ -102,8 +101,7 @@ class Catalog:
         return not any(differs(old, self.census.items.get(name)) for name, old in changes.items())
 
     def note_young(self, changes: Changes) -> None:
-        if self.young is not None:
-            self.young.update(filter(self.census.items.__contains__, changes))
+        self.young.update(filter(self.census.items.__contains__, changes))
 
     def content(self, path: str, name: str) -> Buffer:
         return b"" if S_ISDIR(self.census.items[name][1]) else memoryview(Packed(path + name)[0])

@@ -13,11 +13,12 @@ from tessel.values.tree import DIRECTORY, PERMISSIONS_SHIFT, READ, REPLACES, WRI
 from tessel.wire.peeks import FOLLOWED
 from tessel.wire.work import LARGE_BYTES, Call
 from tessel.worker import rooting
-from tessel.worker.files import linking, mentions, patching
+from tessel.worker.files import linking, mentions, order, patching
 from tessel.worker.files.catalog import Catalog
 from tessel.worker.files.footprint import is_inside
 from tessel.worker.files.layout import Layout, Use, is_protected
 from tessel.worker.files.shelf import Shelf
+from tessel.worker.files.statuses import Asking
 from tessel.worker.storage import Inputs, Outputs
 
 Notes = list[tuple[str, Any]]  #: What the script's file table has to know about a call.
@@ -74,8 +75,9 @@ class Collector:
     ) -> list[str]:
         """Return what the task did wrong. `is_open` says that an output may yet change."""
         self._layout, self._appended, self._is_open = layout, appended, is_open
-        self._folder_times: set[int] | None = None
         self.left, self.permitted = {}, set()
+        if asking := layout.asking():
+            self._outputs.timed[call.ticket] = asking is Asking.SURE
         written = [use for use in layout.uses if use.mode & WRITE]
         self._notes += [("moves", moves.end()) for moves in layout.moves]
         faults = [self._check(use) for use in layout.uses if use.is_checked]
@@ -91,7 +93,11 @@ class Collector:
                 if S_ISDIR(mode) and mode & 0o666 != layout.usual_mode & 0o666:
                     self._notes.append(("folder", (folder, mode)))
                     os.chmod(self._root + folder, mode | S_IRWXU)  # The outputs have to come out.
-        faults += [self._store(use, first + k, failed) for k, use in enumerate(written)]
+        self._reviewed: list[order.Output] = []
+        found = [(use, v, self._review(use, v, failed)) for v, use in enumerate(written, first)]
+        if note := layout.order.stamp(self._reviewed):
+            self._notes.append((order.NOTE, note))
+        faults += [self._store(*each, failed) for each in found]
         handles.shelved.clear()
         for use in layout.uses:
             place = None
@@ -178,11 +184,9 @@ class Collector:
         kind = "Dir" if use.mode & DIRECTORY else "File"
         return f"the task changed {use.spelling}, a Read{kind}; declare it as ReadWrite{kind}"
 
-    def _store(self, use: Use, version: int, failed: bool) -> str | None:
-        path = self._root + use.real
-        overlaid = use.blank is not None and os.fstat(use.blank).st_nlink > 0
-        if use.blank is not None:
-            os.close(use.blank)
+    def _review(self, use: Use, version: int, failed: bool) -> Changes | Exception:
+        """Find what a call has done to an output, or why that cannot be stored."""
+        path, layout, catalog = self._root + use.real, self._layout, use.catalog
         if is_protected(use.mode):
             with suppress(FileNotFoundError):
                 if not (status := os.lstat(path)).st_mtime_ns and not status.st_size:
@@ -192,13 +196,42 @@ class Collector:
                 if os.lstat(path).st_mode == self._layout.usual_mode and use.real not in self.given:
                     os.chmod(path, permissions)
                     self.permitted.add(use.real)
-        catalog, is_appended, packed = use.catalog, use.real in self._appended, None
         folder = use.real.rpartition("/")[0]
         is_made = folder in self._layout.missing and os.path.isdir(self._root + folder)
         catalog.has_folder |= is_made or bool(catalog.census.items)
         is_stored = failed or version not in self._unstored
         try:
-            changes = self._review(use, path, thoroughly=is_stored or self._is_open)
+            replaced = use.pins.remove() if use.pins else set()
+            changes = catalog.review(path, thoroughly=is_stored or self._is_open)
+            items, stamper = catalog.census.items, catalog.stamper
+            assert stamper
+            files = {name: items[name][3:5] for name in stamper.take(items, changes, replaced)}
+            if self.has_owners:
+                stamper.take_owners(path, os.lstat(self._root))
+            names = (each[len(use.real) :] for each in self.dated if each.startswith(use.real))
+            dated = {name: os.lstat(path + name) for name in names if name in items}
+            for name in changes.keys() & items.keys() if layout.has_scratch else ():
+                found = mentions.in_file(catalog.content(path, name))
+                self._notes += [("named", number) for number in found]
+        except (ValueError, PermissionError) as error:
+            return error
+        folders = {name: (each.st_mtime_ns, each.st_ctime_ns) for name, each in dated.items()}
+        source = use.sources[0][0] if use.sources else 0
+        self._reviewed.append(order.Output(use.real, version, source, stamper, files, folders))
+        return changes
+
+    def _store(
+        self, use: Use, version: int, changes: Changes | Exception, failed: bool
+    ) -> str | None:
+        path = self._root + use.real
+        overlaid = use.blank is not None and os.fstat(use.blank).st_nlink > 0
+        if use.blank is not None:
+            os.close(use.blank)
+        catalog, is_appended, packed = use.catalog, use.real in self._appended, None
+        is_stored = failed or version not in self._unstored
+        try:
+            if isinstance(changes, Exception):
+                raise changes
             if any(rooting.in_file(path + name) for name in changes):
                 self._outputs.rooted.append(version)
             fault = None if failed else self._check_whole(use, version, changes, overlaid)
@@ -207,7 +240,7 @@ class Collector:
                 packed = catalog.pack(path, appended=is_appended)
         except (ValueError, PermissionError) as error:
             _make_packable(path)  # The script may catch this, and then gets the other files.
-            catalog = use.catalog = Catalog(catalog.time_ns)
+            catalog = use.catalog = Catalog()
             packed, fault = Packed(path), str(error).replace(self._root, "")
         if (item := catalog.census.items.get("")) or not (failed or fault):
             self.left[use.real] = mode, size = item[1:3] if item else (0, 0)
@@ -228,39 +261,10 @@ class Collector:
             Tree(packed or Packed(path)).extract(copy)  # As a call on another node finds it.
         elif needed:
             place = self._shelf.hold(version, catalog)
-            use.catalog = Catalog(catalog.time_ns)
+            use.catalog = Catalog()
             if catalog.census.items:
                 tree.move(path, place)
         return fault
-
-    def _review(self, use: Use, path: str, *, thoroughly: bool) -> Changes:
-        layout, catalog = self._layout, use.catalog
-        replaced = use.pins.remove() if use.pins else set()
-        changes = catalog.review(path, thoroughly=thoroughly)
-        items = catalog.census.items
-        assert catalog.stamper
-        catalog.stamper.take(items, changes, replaced, layout.began_ns, layout.times)
-        if self.has_owners:
-            catalog.stamper.take_owners(path, os.lstat(self._root))
-        for folder in self.dated:
-            if (name := folder.removeprefix(use.real)) != folder and name in items:
-                status = os.lstat(path + name)
-                if layout.times.get(when := status.st_mtime_ns, when not in self._made_up_times()):
-                    catalog.stamper.take_folder_time(
-                        name, when, layout.began_ns, status.st_ctime_ns
-                    )
-        for name in changes.keys() & items.keys() if layout.has_scratch else ():
-            found = mentions.in_file(catalog.content(path, name))
-            self._notes += [("named", number) for number in found]
-        return changes
-
-    def _made_up_times(self) -> set[int]:
-        """Return those of the folders that the call only reads, which it may have copied."""
-        if self._folder_times is None:
-            read = (self._root + use.real for use in self._layout.uses if not use.mode & WRITE)
-            found = (status for path in read for _, status in tree.walk(path))
-            self._folder_times = {each.st_mtime_ns for each in found if S_ISDIR(each.st_mode)}
-        return self._folder_times
 
     def _patch(self, version: int, path: str, catalog: Catalog) -> bool:
         wanted = self._inputs.expected.get(version)

@@ -8,19 +8,17 @@ call's inputs go where. They are written into the worker's `Mirror`, or moved th
 import marshal
 import os
 import posix
-import time
 from collections.abc import Iterator
-from functools import cache, cached_property, lru_cache
+from functools import lru_cache
 from pathlib import Path, PurePath
 from stat import S_IFREG, S_IWUSR
 from typing import Any
 
 from tessel.ambient import workdir
-from tessel.values import clocks, origin, tree
+from tessel.values import origin, times, tree
 from tessel.values.census import Census
 from tessel.values.errors import TaskMisuse
 from tessel.values.tree import (
-    DATED,
     DIRECTORY,
     FRESH,
     LINKED,
@@ -35,11 +33,14 @@ from tessel.values.tree import (
 from tessel.wire.work import OLD_SIZES_FOUND, REPLACING_DIGITS, TIMES_FOUND, Call
 from tessel.worker.files import linking
 from tessel.worker.files.catalog import Catalog
+from tessel.worker.files.dating import Dated, Dating, Origin, Undated
 from tessel.worker.files.footprint import is_inside
 from tessel.worker.files.mentions import SCRATCH
 from tessel.worker.files.moves import Moves
+from tessel.worker.files.order import Order
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.stamps import Pins, Stamper
+from tessel.worker.files.statuses import Asking
 from tessel.worker.files.table import FORBIDDEN, GUARDED, ONLY_READ, SHARED
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
@@ -47,24 +48,13 @@ from tessel.worker.storage import Inputs
 _FORMS: tuple[Any, ...] = (str, Path, os.fsencode, PurePath)
 _CONTAINERS: dict[str, Any] = {t.__name__: t for t in (list, tuple, set, frozenset, iter)}
 _CACHE_FROM_BYTES, _CACHE_FROM_ITEMS = 64 * 1024, 4
-# Inputs look this old, so that any write changes their time, however coarse the clock.
-_AGE_NS = 4 * 10**9
-_STEP_NS = 10**7  # Between the made-up times of inputs that tasks wrote.
+_KEEPS_TIMES_FROM_ITEMS = 32
 
 
 @lru_cache(maxsize=64)
 def _absolute(start: str, path: str) -> str:
     """Return a path that may be given from where the script started. The top is ""."""
     return os.path.normpath(os.path.join(start, path)).rstrip("/") if path else ""
-
-
-@lru_cache(maxsize=64)
-def _decode_times(text: bytes) -> tuple[tuple[str, int], ...]:
-    return tuple(marshal.loads(bytes.fromhex(text.decode())).items())
-
-
-def _is_small(catalog: Catalog) -> bool:
-    return len(catalog.census.items) <= tree.MOST_DATED_ITEMS
 
 
 def is_protected(mode: int) -> bool:
@@ -92,7 +82,6 @@ class Use:
         "real",
         "sources",
         "spelling",
-        "stamps",
         "times",
         "twin",
     )
@@ -102,8 +91,7 @@ class Use:
         self.mode, self.spelling, self.real = mode, spelling, real
         #: Version, the part of it to take, and the place under the path to put it.
         self.sources: list[tuple[int, str, str]] = []
-        self.times: tuple[tuple[str, int], ...] = ()  #: By place under the path.
-        self.stamps: tree.Stamps = {}  #: Of its sources, if it is small, dated or written.
+        self.times: tuple[bytes, ...] = ()  #: The real ones of each source, encoded.
         self.pins: Pins | None = None
         self.is_checked = False  #: The task must not change it.
         self.is_held = False  #: It is the only copy here of an earlier call's output.
@@ -128,12 +116,22 @@ def _value(argument: Any) -> object:
     return None
 
 
-@cache
-def _clock(folder: str) -> tuple[int, int]:
-    """Return how far a folder's clock is ahead of this machine's, and a step that it keeps."""
-    reading = clocks.read(folder)
-    ahead = 0 if reading.is_local else reading.now_ns - time.time_ns()
-    return ahead, max(_STEP_NS, reading.resolution_ns)
+def _real_times(use: Use) -> dict[str, times.Times]:
+    """Return them by the place of each source."""
+    pairs = zip(use.sources, use.times, strict=True)
+    return {place: times.decode(text) for (_, _, place), text in pairs}
+
+
+def _origin(use: Use, name: str, real: dict[str, times.Times], order: Order) -> Origin:
+    stamp, place = use.catalog.stamp_of(name), name
+    while place and place not in real:
+        place = place.rpartition("/")[0]
+    if (known := real.get(place)) and (known.is_on_disk or not stamp.is_written):  # noqa: SIM102
+        if (when := known.by_name.get(name[len(place) :])) is not None:
+            return when
+    if stamp.time_ns is not None:
+        return stamp.time_ns
+    return order.place(use.sources[0][0]) - stamp.age, -stamp.later
 
 
 class Layout:
@@ -150,11 +148,8 @@ class Layout:
         if directory:
             workdir.depend()
         self._directory = _absolute(origin.directory, directory)
-        self.began_ns = time.time_ns()
-        ahead, self._step_ns = _clock(view.root)
-        self._now_ns = self.began_ns + ahead
-        #: The times on the call's inputs, and whether each is a real one.
-        self.times: dict[int, bool] = {}
+        self.dating = Dating(view)
+        self.order = Order(call, inputs, view, self.dating)
         self.uses: list[Use] = []
         self.links: dict[str, str] = {}  #: Those that the spellings go through, with their targets.
         self._passed: set[str] = set()  # Folders that a spelling goes through.
@@ -163,7 +158,7 @@ class Layout:
         self._twins = [each[1:] for each in arguments if type(each) is list and each[0] == "twin"]
         found = TIMES_FOUND.search(description)
         pairs = (each.split(b":") for each in (found[2].split() if found else ()))
-        self._real_times = {int(at): times for at, times in pairs}
+        self._real_times = {int(at): text for at, _, text in pairs}
         versions = enumerate(call.inputs)
         for argument in arguments:
             self._read(argument, versions)
@@ -184,8 +179,6 @@ class Layout:
                     self._open.add(use.real)
                 if digit & 8:
                     self._forbidden.append(use.real)
-        #: Whether files' times tell the task which of its inputs was made first.
-        self.shows_order = len(call.inputs) > 1 and any(use.mode & DATED for use in self.uses)
         self.values = [_value(argument) for argument in arguments]  #: Of the path parameters.
         self.declared = declared = {use.real for use in self.uses}
         self.is_nested = len(self.uses) > 1 and (
@@ -222,6 +215,11 @@ class Layout:
                 os.symlink(target, root + link)
         self._view.return_to_directory()
         for use in uses:
+            if not use.catalog.census.items and use.sources:
+                use.catalog.census.update(root + use.real)
+        if not self._date(may_keep=True):
+            self._date(may_keep=False)
+        for use in uses:
             self._take_census(use, root + use.real)
         self.moves = [Moves(root, path) for path in sorted(self._open)]
         for read, written, name, *inner in () if self.is_nested else self._twins:
@@ -243,30 +241,14 @@ class Layout:
 
     def _take_census(self, use: Use, path: str) -> None:
         catalog, census = use.catalog, use.catalog.census
-        if use.mode & DATED and use.sources:
-            self._date(use, path)
-            catalog.key = None
         is_read = use.mode & (READ | WRITE) == READ
         use.is_checked = is_read and not (self.is_nested and self.is_output(path))
         if use.is_checked and self.is_nested:
             census = catalog.census = Census(self.written)
-        is_opened = not self.is_nested and len(use.sources) == 1 and not use.mode & DATED
-        if (use.is_checked or (use.sources and use.mode & WRITE)) and not is_opened:
+        if use.is_checked or (use.sources and use.mode & WRITE):
             census.update(path)
-        is_few = use.sources and _is_small(catalog)
-        if is_few and not (use.mode & DATED or use.is_linked or self.is_nested):
-            self._date(use, path)
-            census.update(path)
-            # These times are in no fingerprint, so an output does not keep a copy of one.
-            self.times = {item[3]: False for item in census.items.values()} | self.times
-        self.times.setdefault(catalog.time_ns, False)
-        if use.mode & DATED:
-            self.times = {item[3]: False for item in census.items.values()} | self.times
-            given = (each.time_ns for each in use.stamps.values() if each.time_ns is not None)
-            self.times |= dict.fromkeys([*dict(use.times).values(), *given], True)
         if use.mode & WRITE and not catalog.stamper:
-            is_scripts = bool(use.sources) and use.sources[0][0] < 0
-            catalog.stamper = Stamper(census.items, use.stamps, is_scripts=is_scripts)
+            catalog.stamper = Stamper(census.items, catalog.given, catalog.usual)
         if use.mode & WRITE and use.mode & LINKED and catalog.stamper:
             use.pins = Pins(path, list(catalog.stamper.by_name), self._shelf.places)
 
@@ -276,6 +258,11 @@ class Layout:
             if path.startswith(use.real + "/"):
                 use.catalog.census.news = None
 
+    def asking(self) -> Asking:
+        """Say whether a call that has just ended has read the time of any of its inputs."""
+        items = (item for use in self.uses for item in use.catalog.census.items.values())
+        return self._view.statuses.asking(item[5] for item in items)
+
     def is_output(self, private: str) -> bool:
         return private in self.written or is_inside(private, self.written)
 
@@ -284,7 +271,7 @@ class Layout:
             for item in argument[1:]:
                 self._read(item[1] if argument[0] == "dict" else item, versions)
         elif type(argument) is tuple:
-            mode, _, spelling, route, sources, *times = argument
+            mode, _, spelling, route, sources = argument
             if route:
                 start = origin.directory
                 real = _absolute(start, route[0])
@@ -294,34 +281,29 @@ class Layout:
                 real = spelling if spelling[0] == "/" else f"{self._directory}/{spelling}"
             if mode & PROTECTED:
                 self._protected.append(real)
-            use = Use(mode & ~PROTECTED, spelling, real, Catalog(self._now_ns - _AGE_NS))
+            use = Use(mode & ~PROTECTED, spelling, real, Catalog())
             for (part, place), (at, version) in zip(sources, versions, strict=False):
                 use.sources.append((version, part, place))
-                if at in self._real_times:
-                    use.times = _decode_times(self._real_times[at])
-            if times:
-                use.times = times[0]
+                use.times += (text := self._real_times.get(at, b""),)
+                self.dating.anchors.update(times.decode(text).anchors)
             self.uses.append(use)
 
-    @cached_property
-    def _ages(self) -> dict[int, int]:
-        """By version: 1 for the newest of the call's inputs, 2 for the one before, and so on."""
-        versions = sorted((each.sources[0][0] for each in self.uses if each.sources), reverse=True)
-        return {version: age for age, version in enumerate(versions, 1)}
-
-    def _date(self, use: Use, path: str) -> None:
-        """Give files the script's times. Those that tasks wrote are new, and keep their order."""
-        new = self._now_ns - self._step_ns * self._ages[use.sources[0][0]]
-        last = max((stamp.rank for stamp in use.stamps.values()), default=1)
-        times, use.catalog.young = dict(use.times), None
-        for place, _ in tree.walk(path):
-            stamp = use.stamps.get(place, FRESH)
-            ranked = new - self._step_ns * (last - stamp.rank) // (last + 1)
-            when = times.get(place, ranked if stamp.time_ns is None else stamp.time_ns)
-            if abs(self._now_ns - when) < self._step_ns and not use.mode & DATED:
-                when = self._now_ns - self._step_ns  # So that a write changes it.
-            os.utime(path + place, ns=(when, when), follow_symlinks=False)
-            self._view.canary.saw(when, path + place)
+    def _date(self, *, may_keep: bool) -> bool:
+        """Return False if large trees cannot keep the times that earlier calls gave them."""
+        files, self.dating.trees = [], []
+        for use in sorted(self.uses, key=lambda use: use.real):
+            catalog, items = use.catalog, use.catalog.census.items
+            dated = catalog.dated if may_keep and len(items) >= _KEEPS_TIMES_FROM_ITEMS else None
+            names = [name for name in catalog.young if name in items]
+            if not dated or dated.real != use.times:
+                dated, names = Dated(use.times), list(items)
+            catalog.dated, catalog.young = dated, set()
+            self.dating.trees.append(dated)
+            path, real = self._view.root + use.real, _real_times(use) if names else {}
+            for name in names:
+                its = _origin(use, name, real, self.order)
+                files.append(Undated(path + name, its, dated, use.is_linked))
+        return self.dating.give(files)
 
     def _fill(self, use: Use, path: str) -> None:
         """Put at `path` what the task must find there."""
@@ -342,8 +324,8 @@ class Layout:
             if layers := use.sources[1:]:
                 catalog = use.catalog
                 if catalog.stamper:
-                    use.stamps = {"": FRESH} | catalog.stamps
-                catalog.stamper = catalog.listed = None
+                    catalog.given, catalog.usual = dict(catalog.stamps), FRESH
+                catalog.stamper = catalog.listed = catalog.dated = None
                 self.extract(use, path, layers)
                 for name in catalog.census.update(path):
                     catalog.checksums.pop(name, None)
@@ -354,25 +336,16 @@ class Layout:
         key = (self._inputs.identity(version), "") if is_stored and not part else None
         if not is_stored and not part and self._take_held(use, path):
             pass
-        elif (
-            key
-            and not use.mode & DATED
-            and (cached := self._shelf.uncache(key, path, to_write=is_written))
-        ):
-            use.catalog, use.stamps = (
-                cached,
-                cached.stamps if cached.stamper and _is_small(cached) else cached.given,
-            )
-        elif key and not use.mode & (WRITE | DATED) and self._link(use, path):
+        elif key and (cached := self._shelf.uncache(key, path, to_write=is_written)):
+            use.catalog = cached
+        elif key and not is_written and self._link(use, path):
             pass
         else:
             source = self.extract(use, path, use.sources[:1], fresh=True)
             size = sum(size for _, _, size in source.items) if key and not is_written else 0
             if size and (size >= _CACHE_FROM_BYTES or len(source.items) >= _CACHE_FROM_ITEMS):
-                use.catalog.key, use.catalog.given = key, use.stamps
+                use.catalog.key = key
         catalog = use.catalog
-        if use.mode & DATED:
-            catalog.checksums.clear()
         catalog.open(path, may_last=is_written or use.is_held or catalog.key is not None)
         if use.is_held:
             catalog.hash_all(path)
@@ -392,7 +365,6 @@ class Layout:
             return False
         tree.move(self._held.pop(version), path)
         use.catalog, use.is_held = shelf.catalogs.pop(version), not use.mode & WRITE
-        use.stamps = use.catalog.stamps if use.mode & DATED or _is_small(use.catalog) else {}
         return True
 
     def _link(self, use: Use, path: str) -> bool:
@@ -402,11 +374,10 @@ class Layout:
         others = (identity(each.sources[0][0])[1] for each in self.uses if each.is_linked)
         if identity(version)[1] in others:
             return False
-        if time_ns := linking.link(
-            self._inputs, version, path, self._shelf, dict(use.times).get("")
-        ):
+        time_ns = times.decode(use.times[0]).by_name.get("")
+        if linking.link(self._inputs, version, path, self._shelf, time_ns):
             self._view.table.mark(use.real, SHARED)
-            use.catalog.time_ns, use.is_linked = time_ns, True
+            use.is_linked = True
         return use.is_linked
 
     def extract(
@@ -430,19 +401,17 @@ class Layout:
                 if source.needs_folder:
                     os.makedirs(folder, exist_ok=True)
             use.catalog.has_folder |= source.needs_folder and not part
-            source.extract(path + place, part, time_ns=use.catalog.time_ns)
-            if use.mode & (WRITE | DATED) or len(source.items) <= tree.MOST_DATED_ITEMS:
-                self._take_stamps(use, source, part, place)
+            source.extract(path + place, part)
+            self._take_stamps(use, source, version, part, place)
         return source
 
-    def _take_stamps(self, use: Use, source: Tree, part: str, place: str) -> None:
-        """A source that is laid on top of others is newer than they are."""
-        last = max((stamp.rank for stamp in use.stamps.values()), default=1) if place else 0
-        for name, _, _ in source.items if place or source.stamps else ():
-            if f"{name}/".startswith(part + "/"):
-                stamp = source.stamps.get(name, FRESH)
-                use.stamps[inner := place + name[len(part) :]] = stamp._replace(
-                    rank=stamp.rank + last
-                )
-                if stamp.owner:
-                    tree.set_owner(self._view.root + use.real + inner, stamp.owner)
+    def _take_stamps(self, use: Use, source: Tree, version: int, part: str, place: str) -> None:
+        """Ages count from the first source."""
+        catalog, age = use.catalog, self.order.distance(version, use.sources[0][0])
+        if version < 0:
+            catalog.usual = tree.Stamp(0)
+        for name in source.names_within(part) if place or source.stamps else ():
+            stamp, inner = source.stamps.get(name, FRESH), place + name[len(part) :]
+            catalog.given[inner] = stamp._replace(age=stamp.age + age * stamp.is_written)
+            if stamp.owner:
+                tree.set_owner(self._view.root + use.real + inner, stamp.owner)

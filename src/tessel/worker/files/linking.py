@@ -1,6 +1,7 @@
 """Large files that tasks only read, as hard links to the store's own. See `tessel.store.bare`.
 
-The view's library gives a task its own copy before any change. See `journal/hot-inputs.md`.
+The view's library gives a task its own copy before any change or exclusive lock, and shows it one
+link and its own time. See `journal/hot-inputs.md`.
 """
 
 import os
@@ -15,10 +16,10 @@ from tessel.worker.storage import Inputs
 _MAX_CHECKED = 4096
 
 
-def link(inputs: Inputs, version: int, path: str, shelf: Shelf, time_ns: int | None) -> int | None:
-    """Return the file's time, or None if the version has to be copied, as for another time."""
+def link(inputs: Inputs, version: int, path: str, shelf: Shelf, time_ns: int | None) -> bool:
+    """Return False if the version has to be copied. The first link gives the file `time_ns`."""
     if not (found := inputs.lone_file(version)):
-        return None
+        return False
     stored, size = found
     with suppress(OSError):
         os.link(stored, path)
@@ -34,14 +35,11 @@ def link(inputs: Inputs, version: int, path: str, shelf: Shelf, time_ns: int | N
                 if len(shelf.checked) >= _MAX_CHECKED:
                     shelf.checked.clear()
                 shelf.checked[stored, status.st_ino] = status.st_mtime_ns
-            # The node's file system may keep only whole seconds.
-            if time_ns and status.st_mtime_ns not in (time_ns, time_ns - time_ns % 10**9):
-                raise OSError("it has been linked with another time")
         except BaseException:
             os.unlink(path)
             raise
-        return status.st_mtime_ns
-    return None
+        return True
+    return False
 
 
 def is_same_file(old: Item, new: Item | None) -> bool:

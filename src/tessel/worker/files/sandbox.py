@@ -21,6 +21,7 @@ from tessel.worker.files.layout import FileFault, Layout
 from tessel.worker.files.open_files import OpenFiles
 from tessel.worker.files.read_once import READ_ONCE
 from tessel.worker.files.shelf import Shelf
+from tessel.worker.files.statuses import LOCKED_SHARED
 from tessel.worker.files.table import (
     COPIED,
     DATED,
@@ -54,6 +55,7 @@ class Sandbox:
         real = os.path.realpath(folder)
         self.view, self._shelf = View(real), Shelf(real)
         self._table = self.view.table
+        self.view.statuses.watch_python()
         tree.worker_folder = scratch = f"{real}/scratch"
         os.makedirs(scratch, exist_ok=True)
         self.view.untrack(scratch, is_shared=False)
@@ -121,7 +123,7 @@ class Sandbox:
             except OSError as error:
                 raise self._blame(error) from None
         self._layout, self.has_scratch = layout, layout.has_scratch
-        self.saw_order = layout.shows_order
+        self.saw_order = False
         if layout.occupied and not self.undeclared.is_busy:
             self._lay_old_files(call)
         return layout.values
@@ -238,6 +240,11 @@ class Sandbox:
             faults.append(
                 "the task used too many undeclared paths to follow; pass their folder through "
                 "tessel.untracked"
+            )
+        for path in self._table.paths_with(LOCKED_SHARED) if layout and state & NOTED else ():
+            faults.append(
+                f"a static program locked {path}, a large ReadFile that other tasks share; declare"
+                " it as ReadWriteFile"
             )
         if layout:
             appended = {path for path, entry in entries.items() if entry.flags & How.APPENDED}

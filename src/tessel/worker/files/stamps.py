@@ -1,7 +1,7 @@
 """What a task did to each file of an output, apart from its bytes; see `tree.Stamp`.
 
-A task that runs again must give the same bytes. The order of the files that one task writes depends
-on the ticks of a clock, so it is kept only if the user's code asks for times.
+A task that runs again must give the same bytes, but the order of its writes and the times that it
+copies depend on clocks. So its ticket has a note of those, which a later attempt follows.
 """
 
 import os
@@ -9,12 +9,15 @@ import time
 from collections.abc import Iterator
 from stat import S_ISDIR, S_ISREG
 
-from tessel.ambient import variables
 from tessel.values import tree
 from tessel.values.census import Changes
 from tessel.values.tree import FRESH, Item, Stamp, Stamps
 
 _TICK_NS = 3 * 10**9  # More than the coarsest file system's.
+
+#: A stamp's `time_ns`, `age` and `later`.
+When = tuple[int | None, int, int]
+NOW: When = None, 0, 0
 
 
 def given_owner(status: os.stat_result, usual: os.stat_result) -> tuple[int, int] | None:
@@ -32,8 +35,7 @@ def is_own_time(when: int, status_ns: int, began_ns: int) -> bool:
 class Stamper:
     """The stamps of a tree's files, through any number of calls."""
 
-    def __init__(self, items: dict[str, Item], given: Stamps, *, is_scripts: bool) -> None:
-        usual = Stamp(0) if is_scripts else FRESH
+    def __init__(self, items: dict[str, Item], given: Stamps, usual: Stamp) -> None:
         files = (name for name, item in items.items() if S_ISREG(item[1]))
         self.by_name = {name: given.get(name, usual)._replace(owner=None) for name in files}
         own = [(name, stamp) for name, stamp in given.items() if name in items]
@@ -43,11 +45,16 @@ class Stamper:
             for name, stamp in own
             if stamp.time_ns is not None and S_ISDIR(items[name][1])
         }
-        self._ranks = {name: stamp.rank for name, stamp in self.by_name.items()}
         self._fresh = list(self.by_name)
+        self._age = 0  # To be added to each of those in `by_name`.
+
+    def of(self, name: str) -> Stamp:
+        if (stamp := self.by_name.get(name)) is None:
+            return Stamp(1, self._folder_times.get(name))
+        return stamp._replace(age=stamp.age + self._age) if stamp.is_written else stamp
 
     def stamps(self) -> Stamps:
-        stamps = self.by_name | {name: Stamp(1, when) for name, when in self._folder_times.items()}
+        stamps = {name: self.of(name) for name in (*self.by_name, *self._folder_times)}
         for name, owner in self._owners.items():
             stamps[name] = stamps.get(name, FRESH)._replace(owner=owner)
         return {name: stamp for name, stamp in sorted(stamps.items()) if stamp != FRESH}
@@ -57,22 +64,9 @@ class Stamper:
         pairs = ((name, given_owner(status, usual)) for name, status in tree.walk(path))
         self._owners = {name: owner for name, owner in pairs if owner}
 
-    def take_folder_time(self, name: str, when: int, began_ns: int, status_ns: int) -> None:
-        """After `take`, for a folder that the call has dated. It may have added to it since."""
-        self._folder_times.pop(name, None)
-        if is_own_time(when, status_ns, began_ns):
-            self._folder_times[name] = when
-
-    def take(
-        self,
-        items: dict[str, Item],
-        changes: Changes,
-        replaced: set[str],
-        began_ns: int,
-        is_real: dict[int, bool],
-    ) -> None:
-        """Enter a call. `is_real` has the times on its inputs, most of which the worker made up."""
-        stamps, written = self.by_name, {}
+    def take(self, items: dict[str, Item], changes: Changes, replaced: set[str]) -> list[str]:
+        """Enter a call. Return the files that it has written, which `date` must then get."""
+        stamps, written = self.by_name, []
         for name in self._fresh:
             stamps[name] = stamps[name]._replace(is_fresh=False)
         for name in changes.keys() | replaced:
@@ -84,21 +78,23 @@ class Stamper:
             if new and S_ISREG(new[1]):
                 if name in stamps and name not in replaced and old and old[3] == new[3]:
                     continue
-                written[name] = new
-            if stamps.pop(name, None):
-                del self._ranks[name]
-        elapsed = time.time_ns() - began_ns
-        is_ordered = variables.is_watched(variables.TIMES)
-        order = sorted({item[3] for item in written.values()}) if is_ordered else []
-        first = max(self._ranks.values(), default=0) + 1
-        ranks = {when: rank for rank, when in enumerate(order, first)}
-        for name, (_, _, _, when, changed_ns, _) in written.items():
-            # No task can set a change time, so that says what the file system's own clock showed.
-            is_recent = -_TICK_NS < changed_ns - when < elapsed + _TICK_NS
-            given = when if is_real.get(when, not is_recent) else None
-            rank = self._ranks[name] = ranks.get(when, first)
-            stamps[name] = Stamp(rank, given, True, name in replaced)
-        self._fresh = list(written)
+                written.append(name)
+            stamps.pop(name, None)
+        stamps |= {name: Stamp(1, is_replaced=name in replaced) for name in written}
+        self._fresh = written
+        return written
+
+    def date(self, distance: int, times: dict[str, When]) -> None:
+        """The new version is `distance` after the old one. `times` may have folders too."""
+        self._age += distance
+        for name, (time_ns, age, later) in times.items():
+            if stamp := self.by_name.get(name):
+                age -= self._age
+                self.by_name[name] = stamp._replace(time_ns=time_ns, age=age, later=later)
+            elif time_ns is None:
+                self._folder_times.pop(name, None)
+            else:
+                self._folder_times[name] = time_ns
 
 
 class Pins:

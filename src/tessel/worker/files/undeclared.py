@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator
 from stat import S_ISDIR
 from types import FrameType
-from typing import Any, NamedTuple
+from typing import Any
 
 from tessel.values import hooks, sights, tree, untracked
 from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
@@ -33,29 +33,14 @@ from tessel.worker.storage import Inputs
 # A newish file may be made again, the same, before a resume. So it is worth knowing by content.
 _MAX_HASHED_BYTES, _NEW_SECONDS = 64 * 2**20, 30 * 86_400
 _SLACK_NS = 2 * 10**9  # Between this machine's clock and the times on its own files.
-# In marshalled code, a name follows its length.
-_ASKS_MODE = re.compile(rb"X_OK|st_mode|\x05(\0\0\0)?which")
 _GLOBS = re.compile(rb"glob(?!al)|mfdataset")
 _MARKS = codecs.BOM_UTF8, codecs.BOM_UTF16  # With which Python may start an empty file.
-
-
-class _Habits(NamedTuple):
-    """What a function's code may do that the view cannot tell from something harmless."""
-
-    asks_mode: bool  #: Of a file that it looks at.
-
-    @classmethod
-    def of(cls, code: bytes) -> "_Habits":
-        # The code comes with its files' text. A resume does not undo a `chmod` in there.
-        asks_mode = bool(_ASKS_MODE.search(code)) and b"chmod" not in code
-        return cls(asks_mode)
 
 
 class Undeclared:
     def __init__(self, view: View, places: Iterator[str]) -> None:
         """`places` gives new names for private files."""
         self._view, self._places, self._viewer = view, places, sights.Viewer()
-        self._habits: dict[int, _Habits] = {}
         self._listings = Listings()
         purposes.listen(self._hear, view.table)
         self.retained, hooks.filling = Retained(self._listings), self._filling
@@ -67,7 +52,6 @@ class Undeclared:
         untracked.listeners.append(view.untrack)
 
     def define(self, number: int, kind: work.Kind) -> None:
-        self._habits[number] = _Habits.of(kind.code)
         if _GLOBS.search(kind.code):
             self._listings.watch()
 
@@ -107,7 +91,7 @@ class Undeclared:
 
     def take(self, call: work.Call, found: Footprint, declared: set[str]) -> None:
         """The view must be paused."""
-        uses, habits = self._taken or Uses(), self._habits[call.kind]
+        uses = self._taken or Uses()
         reads = {each.path: each for each in found.reads if not untracked.is_untracked(each.path)}
         made = {change.path for change in found.changes if change.kind is Kind.FOLDER}
         appended, table = set(), self._view.table
@@ -142,8 +126,10 @@ class Undeclared:
                 seen[path] = Read(name_of(path), sight, self.given.at(path) is not None)
                 if sight.mtime_ns and read.found:
                     seen[path].changed_ns = read.found.ctime_ns
-                if read.found and read.how & (How.LOOKED * habits.asks_mode | How.EXECUTED):
+                if read.found and sight.shape is Shape.FILE:
                     seen[path].mode = 0 if seen[path].was_given else read.found.mode
+                    if self._view.statuses.asking([read.found.inode]):
+                        seen[path].time_ns = read.found.mtime_ns
             if path in made and path in seen and read.found is None:
                 is_parent = any(os.path.dirname(each) == path for each in made)
                 is_tested = read.how & How.LOOKED and not is_parent

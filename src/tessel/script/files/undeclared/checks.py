@@ -12,10 +12,9 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import takewhile
 from os import stat_result
-from stat import S_ISREG, S_IWUSR, S_IXUSR
+from stat import S_ISREG, S_IWUSR
 from typing import NamedTuple
 
-from tessel.ambient import variables
 from tessel.script.files.names import parents
 from tessel.script.files.undeclared.past import Held, Past
 from tessel.values import sights
@@ -70,9 +69,8 @@ def restamps(write: Write, content: Tree, status: stat_result | None) -> bool:
 
 
 def touches(write: Write) -> bool:
-    """Whether a write matters even if it changes no byte, since the user's code asks for times."""
-    is_file = write.deed is Deed.PUT and write.sight.shape is Shape.FILE
-    return is_file and variables.is_watched(variables.TIMES)
+    """Whether a write gives a file a new time, even if it changes no byte."""
+    return write.deed is Deed.PUT and write.sight.shape is Shape.FILE
 
 
 class Written:
@@ -82,6 +80,7 @@ class Written:
         self._paths: OrderedDict[str, int] = OrderedDict()
         self._names: dict[str, dict[str, int]] = {}  # By folder, oldest first.
         self.restamped: set[str] = set()  #: See `restamps`.
+        self.touched: OrderedDict[str, int] = OrderedDict()  #: See `touches`.
         self.large_reads: dict[str, int] = {}  #: When they last read some large files.
 
     def add(self, path: str, ticket: int, *, is_new_or_gone: bool) -> None:
@@ -97,7 +96,16 @@ class Written:
             if self._names.get(folder, {}).pop(name, None) and not self._names[folder]:
                 del self._names[folder]
 
+    def touch(self, path: str, ticket: int) -> None:
+        self.touched[path] = ticket
+        self.touched.move_to_end(path)
+        if len(self.touched) > _MAX_REMEMBERED:
+            self.touched.popitem(last=False)
+
     def ticket_of(self, path: str) -> int:
+        return max(self.changed_at(path), self.touched.get(path, -1))
+
+    def changed_at(self, path: str) -> int:
         return self._paths.get(path, -1)
 
     def names_since(self, folder: str, ticket: int) -> set[str]:
@@ -126,9 +134,6 @@ class Checker:
             path, ticket = write.path, task.report.ticket
             if (status := sights.status_of(path)) and restamps(write, uses.content(index), status):
                 self._restamped.add(path)
-            elif status and status.st_size == write.sight.size and touches(write):
-                old = self._past.viewer.sight(path, status, whole=True)
-                self._restamped.update([path] if old.digest == write.sight.digest else ())
             if write.deed is not Deed.APPEND or self._is_removed(path):
                 self._sizes[path], self._added[path] = write.sight.size, 0
             else:
@@ -183,7 +188,7 @@ class Checker:
             if self.is_written(path := write.path):
                 writer, held = self._at(path, task.report.ticket)
                 mode = 0 if held.sight == MISSING else self._modes.get(path, 0)
-            elif self._written.ticket_of(path) > 0 and (status := sights.status_of(path)):
+            elif self._written.changed_at(path) > 0 and (status := sights.status_of(path)):
                 mode = status.st_mode
             is_harmless = mode & S_IWUSR and mode == uses.content(index).items[0][1]
             if mode not in (0, write.found_mode) and not is_harmless:
@@ -218,7 +223,7 @@ class Checker:
             return None if read.was_given else Stale(path, False, cause, [], old=read.old)
         if read.is_of_import:
             held = self._past.at(path, ticket)
-            is_known = held.sight.shape in _SIZED and self._written.ticket_of(path) < 0
+            is_known = held.sight.shape in _SIZED and self._written.changed_at(path) < 0
             is_other = is_known and not self._is_same(read, held, report)
             return Stale(path, False, Cause.IMPORT, []) if is_other else None
         if read.is_of_size:
@@ -228,9 +233,12 @@ class Checker:
             self._written.large_reads[path] = ticket
         if read.is_listing:
             return self._check_listing(read, report, writer, held)
-        was_written = report.floor >= 0 and self._written.ticket_of(path) >= report.floor
+        was_written = report.floor >= 0 and self._written.changed_at(path) >= report.floor
         is_restamped = path in self._restamped or (was_written and path in self._written.restamped)
         if is_restamped and report.floor >= 0 and read.sight.shape is Shape.FILE:
+            return Stale(path, False, Cause.TASK, [writer] if writer else [])
+        is_touched = writer or 0 <= report.floor <= self._written.touched.get(path, -1)
+        if is_touched and read.time_ns is not None and not read.was_given and report.floor >= 0:
             return Stale(path, False, Cause.TASK, [writer] if writer else [])
         changes = self._past.later(path, ticket)
         # What a program outside the job does meanwhile, the task may see line by line too.
@@ -322,7 +330,7 @@ class Checker:
             return sight not in (MISSING, UNSTEADY)
         if seen.shape is not sight.shape or seen.size != sight.size or seen == UNSTEADY:
             return False
-        if report.floor < 0 and self._runs_otherwise(read, held, report):
+        if seen.shape is Shape.FILE and self._has_other_status(read, held, report):
             return False
         if seen.digest and sight.digest:
             return seen.digest == sight.digest
@@ -336,12 +344,23 @@ class Checker:
         whole = self._past.viewer.sight(held.place, sights.status_of(held.place), whole=True)
         return whole.digest == seen.digest
 
-    def _runs_otherwise(self, read: Read, held: Held, report: Report) -> bool:
-        """Whether a file has been made executable since an earlier run, or no longer is."""
-        if not S_ISREG(read.mode) or held.place != read.path:
+    def _has_other_status(self, read: Read, held: Held, report: Report) -> bool:
+        """Whether a file has another time than the task read, or new permissions since its run."""
+        is_resumed = report.floor < 0
+        if not is_resumed and (read.time_ns is None or read.was_given):
             return False
-        status = None if self._past.later(read.path, report.ticket) else sights.status_of(read.path)
-        return status is not None and bool((status.st_mode ^ read.mode) & S_IXUSR)
+        if status := sights.status_of(held.place) if held.place else None:
+            mode, time_ns = status.st_mode, status.st_mtime_ns
+        elif held.content and held.mtime_ns is not None:
+            mode, time_ns = held.content.items[0][1], held.mtime_ns
+        else:
+            return False
+        if is_resumed and read.mode not in (0, mode):
+            return True
+        if read.time_ns is None or read.time_ns == time_ns:
+            self._past.saw_time(read.time_ns or 0)
+            return False
+        return not (is_resumed and self._past.is_written_in_each_run(read.time_ns, time_ns))
 
 
 def _other_cause(report: Report, by_script: bool) -> Cause:

@@ -13,6 +13,7 @@ from itertools import takewhile
 from stat import S_ISDIR
 from typing import NamedTuple
 
+from tessel.script.files.dates import this_run
 from tessel.script.files.disk import Disk
 from tessel.script.files.history import History, Left, notes_in
 from tessel.script.files.hooks import unwatched
@@ -29,6 +30,7 @@ from tessel.wire.script import TOO_LARGE
 
 _MAX_CHANGES, _MAX_KEPT_BYTES = 200_000, 64 * 2**20
 _GLANCE_SECONDS, _MAX_GLANCES = 0.001, 30_000
+_BEGAN = "times-from"  # The key of a note: the start of the first run to read its own file's time.
 _EMPTY_BYTES = 4096  # No version that holds nothing is larger.
 
 
@@ -75,6 +77,7 @@ class Past:
         # Files that may change unannounced: as they last were, and the line that opened them.
         self._watched: dict[str, tuple[sights.Identity | None, str]] = {}
         self.asked_for: set[str] = set()  #: Those of them that a task has used.
+        self._has_noted_start = False
         self.fetches = 0  #: Of declared versions.
         # Paths that were pending, and folders above them: the next ticket when that ended.
         self._were_pending: OrderedDict[str, int] = OrderedDict()
@@ -217,6 +220,18 @@ class Past:
         if any(self._needed_folder(each, ticket) for each in inside):
             return Held(FOLDER, is_declared=True)
         return held
+
+    def saw_time(self, time_ns: int) -> None:
+        """A task has read a file's time."""
+        if not self._has_noted_start and time_ns in (times := this_run()):
+            self._has_noted_start = True
+            if not self._link.has_earlier_note(_BEGAN):
+                self._link.note(_BEGAN, b"%d" % times.start)
+
+    def is_written_in_each_run(self, then_ns: int, now_ns: int) -> bool:
+        """Take a file's times in an earlier run and in this one. Both may just read the clock."""
+        began = self._link.ready().notes.get(_BEGAN)
+        return began is not None and then_ns >= int(began) and now_ns in this_run()
 
     def is_first_write(self, path: str, ticket: int) -> bool:
         """Whether a task's declared write replaces what is on disk, and not another task's."""

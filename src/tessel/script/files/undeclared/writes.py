@@ -169,9 +169,8 @@ class Writes:
             is_alike and self._past.viewer.sight(path, status, whole=True).digest == sight.digest
         )
         if is_same and touches(step.write):
-            self._written.restamped.add(path)
-            self._written.add(path, ticket, is_new_or_gone=False)
-        elif is_same and sight.size > _LARGEST_DATED_BYTES:
+            self._written.touch(path, ticket)
+        if is_same and sight.size > _LARGEST_DATED_BYTES and step.report.floor < 0:
             return  # Its readers know it by its time, which a resumed run must not change.
         gone = [path + name for name, _ in tree.walk(path)] if deed is Deed.REMOVE else [path]
         with ExitStack() as cleanup:

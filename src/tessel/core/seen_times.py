@@ -1,0 +1,36 @@
+"""The times of a call's declared inputs, which its record holds if the task may have read one.
+
+A file that the job writes itself gets a new time in each run. That is a reading of the clock, and
+counts only for a task that is sure to have read it.
+"""
+
+from typing import NamedTuple
+
+import xxhash
+
+from tessel.wire.work import TIMES_FOUND
+
+_DIGITS = 8  # Of each digest.
+
+
+class SeenTimes(NamedTuple):
+    is_sure: bool
+    order: int  #: A hash of that in which the inputs were made.
+    digests: tuple[tuple[int, bytes], ...]  #: By position; see `wire.work.TIMES`.
+
+    def agree_with(self, now: "SeenTimes") -> bool:
+        then = dict(self.digests)
+        pairs = ((new, then.get(at, new)) for at, new in now.digests)
+        return now.order == self.order and all(
+            new[:_DIGITS] == old[:_DIGITS] or (not self.is_sure and new[_DIGITS:] == old[_DIGITS:])
+            for new, old in pairs
+        )
+
+
+def seen_by(arguments: bytes, inputs: list[int], *, is_sure: bool) -> SeenTimes:
+    versions = [version for version in inputs if version > 0]
+    order = sorted(range(len(versions)), key=versions.__getitem__)
+    found = TIMES_FOUND.search(arguments)
+    rows = (row.split(b":") for row in (found[2].split() if found else ()))
+    digests = tuple((int(at), digest) for at, digest, _ in rows if digest)
+    return SeenTimes(is_sure, xxhash.xxh32_intdigest(str(order).encode()), digests)

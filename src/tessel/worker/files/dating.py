@@ -1,0 +1,134 @@
+"""Giving a call's inputs their modification times.
+
+A file of the script's gets its real time, and so does one whose time a task has set. Any other has
+only a `Moment`, and gets a recent time that puts it in program order among all of the call's files.
+"""
+
+import os
+import sys
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from functools import cache
+from typing import NamedTuple
+
+from tessel.ambient import variables
+from tessel.values import clocks
+from tessel.worker.files.view import View
+
+#: The version with which a file was written, and minus the number of its files that came later.
+Moment = tuple[int, int]
+Origin = int | Moment  #: What a time stands for: a real one, or a moment.
+
+_STEP_NS = 1000  # A float of seconds can just show it.
+_TICK_NS = 10**7
+_LAST: Moment = sys.maxsize, 0
+
+
+@dataclass
+class Dated:
+    """What a tree has been given. A large one keeps that for as long as it suits each call."""
+
+    real: tuple[bytes, ...]  #: The encoded times that it came with.
+    origins: dict[float, Origin] = field(default_factory=dict)  #: By time, in seconds.
+    ends: dict[Moment, int] = field(default_factory=dict)  #: Its first and last made-up times.
+
+
+class Undated(NamedTuple):
+    path: str
+    origin: Origin
+    tree: Dated
+    is_shared: bool  #: With other tasks, so that only the view can show this one a time.
+
+
+@cache
+def _clock(folder: str) -> tuple[int, int]:
+    """Return how far a folder's clock is ahead of this machine's, and the step that it keeps."""
+    reading = clocks.read(folder)
+    return 0 if reading.is_local else reading.now_ns - time.time_ns(), reading.resolution_ns
+
+
+class Dating:
+    """One call's."""
+
+    def __init__(self, view: View) -> None:
+        self._view = view
+        self._ahead_ns, self._resolution_ns = _clock(view.root)
+        self._tick_ns = max(_TICK_NS, self._resolution_ns)
+        self._began_ns = self._now()
+        self.anchors: set[tuple[int, int]] = set()  #: See `values.times.Times`.
+        self.trees: list[Dated] = []
+
+    def give(self, files: list[Undated]) -> bool:
+        """Return False, and do nothing, if they do not fit around the times that `trees` have."""
+        made_up = self._make_up({each.origin for each in files if isinstance(each.origin, tuple)})
+        if made_up is None:
+            return False
+        for path, origin, tree, is_shared in files:
+            when = self._make_past(made_up[origin] if isinstance(origin, tuple) else origin)
+            tree.origins[(when - when % self._resolution_ns) / 10**9] = origin
+            if isinstance(origin, tuple):
+                tree.ends[origin] = made_up[origin]
+            if is_shared:
+                self._view.statuses.share(path, when)
+            else:
+                os.utime(path, ns=(when, when), follow_symlinks=False)
+                self._view.canary.saw(when, path)
+        for tree in (each for each in self.trees if len(each.ends) > 2):
+            tree.ends = {end: tree.ends[end] for end in (min(tree.ends), max(tree.ends))}
+        return True
+
+    def origin_of(self, when: int, changed_ns: int) -> Origin | None:
+        """Take an output's times. Return None unless the task has copied or set the first."""
+        for tree in self.trees:
+            if (origin := tree.origins.get(when / 10**9)) is not None:
+                return origin if isinstance(origin, tuple) or not self._is_exact else when
+        # No task can set a change time, so that says what the file system's own clock showed.
+        slack = 2 * self._tick_ns
+        is_natural = -slack < changed_ns - when < self._now() - self._began_ns + slack
+        return None if is_natural else when
+
+    @property
+    def _is_exact(self) -> bool:
+        return not self._ahead_ns and self._resolution_ns == 1
+
+    def _now(self) -> int:
+        return clocks.local().now_ns + self._ahead_ns
+
+    def _make_past(self, when: int) -> int:
+        """A write must change a file's time, so wait for the clock, or if that is slow, go back."""
+        if self._is_exact:
+            while 0 <= when - self._began_ns < self._tick_ns:
+                time.sleep(0.0005)
+                self._began_ns = self._now()
+        elif abs(when - self._began_ns) < self._tick_ns:
+            if not variables.is_watched(variables.TIMES):
+                return self._began_ns - self._tick_ns
+            time.sleep((when - self._began_ns + self._tick_ns) / 10**9)
+            self._began_ns = self._now()
+        return when
+
+    def _make_up(self, moments: set[Moment]) -> dict[Moment, int] | None:
+        kept = [tree.ends for tree in self.trees if tree.ends]
+        if not (moments or kept):
+            return {}
+        fixed = [((version, 1), when) for version, when in self.anchors]
+        for ends in kept:
+            others = (end for each in kept if each is not ends for end in each)
+            if any(_between(ends, [*moments, *dict(fixed), *others])):
+                return None
+        fixed += (pair for ends in kept for pair in ends.items())
+        times, step = dict(fixed), max(_STEP_NS, self._resolution_ns)
+        room = step * (len(moments) + 1)
+        latest = self._began_ns - (not self._is_exact) * self._tick_ns
+        when = max([latest, *(each + room for _, each in fixed)])
+        for moment, known in sorted([*fixed, *((m, 0) for m in moments - times.keys())])[::-1]:
+            if kept and known > when:
+                return None
+            when = times[moment] = known or when - step
+        return times
+
+
+def _between(ends: dict[Moment, int], moments: Iterable[Moment]) -> Iterator[bool]:
+    first, last = min(ends), max(ends)
+    return (first < moment < last for moment in moments)

@@ -1,0 +1,100 @@
+"""When each of a call's outputs was written, with no reading of a clock; see `tree.Stamp`."""
+
+import marshal
+from functools import cached_property
+from typing import NamedTuple
+
+from tessel.values.report import read_report
+from tessel.values.times import squeeze, unsqueeze
+from tessel.values.uses import Uses
+from tessel.wire.work import Call
+from tessel.worker.files.dating import Dating
+from tessel.worker.files.stamps import NOW, Stamper, When
+from tessel.worker.files.view import View
+from tessel.worker.storage import Inputs
+
+NOTE = "times"
+#: How far before the call some of its inputs were made, by position; and each output's times.
+_Note = tuple[dict[int, int], list[list[When]]]
+
+
+class Output(NamedTuple):
+    path: str
+    version: int
+    source: int  #: The version that it comes from, or 0.
+    stamper: Stamper
+    #: The modification and change times of the files that the call has written,
+    files: dict[str, tuple[int, int]]
+    folders: dict[str, tuple[int, int]]  #: and of the folders that it has dated.
+
+
+class Order:
+    """One call's."""
+
+    def __init__(self, call: Call, inputs: Inputs, view: View, dating: Dating) -> None:
+        self._call, self._inputs, self._view, self._dating = call, inputs, view, dating
+        self._backs: dict[int, int] = {}
+
+    def place(self, version: int) -> int:
+        """What the script supplies counts as made at the call."""
+        return version if version > 0 else self._call.ticket
+
+    def distance(self, source: int, other: int) -> int:
+        """Return by how many versions one input comes before another."""
+        return 0 if source == other else self._back(source) - self._back(other)
+
+    def stamp(self, outputs: list[Output]) -> bytes:
+        """Return a note for the ticket, if another attempt could come to other stamps."""
+        times = self._times(outputs)
+        for own, earlier in zip(times, self._earlier[1], strict=False):
+            own.update(zip(sorted(own), earlier, strict=False))
+        for (_, version, source, stamper, files, _), own in zip(outputs, times, strict=True):
+            has_older = source and len(stamper.by_name) > len(files)
+            stamper.date(version - self._call.ticket + self._back(source) if has_older else 0, own)
+        rows = [[own[name] for name in sorted(own)] for own in times]
+        is_plain = not self._backs and [when for row in rows for when in row] in ([], [NOW])
+        return b"" if is_plain else squeeze((self._backs, rows))
+
+    def _times(self, outputs: list[Output]) -> list[dict[str, When]]:
+        times, new = [dict[str, When]() for _ in outputs], []
+        for at, output in enumerate(outputs):
+            for name, (when, changed_ns) in (output.files | output.folders).items():
+                origin = self._dating.origin_of(when, changed_ns)
+                if isinstance(origin, int):
+                    times[at][name] = origin, 0, 0
+                elif name in output.folders:
+                    times[at][name] = NOW
+                elif origin:
+                    times[at][name] = None, output.version - origin[0], -origin[1]
+                else:
+                    new.append((when, at, name))
+        if len(new) > 1:  # Those of one tick of the clock go by which was opened first.
+            opened = self._view.statuses.opening
+            new.sort(key=lambda row: (row[0], opened(outputs[row[1]].path + row[2]), row))
+        places = [at for _, at, _ in new]
+        is_mixed = places != sorted(places)  # Then all count as written with the first output.
+        lasts = {at: index for index, at in enumerate(places)}
+        for index, (_, at, name) in enumerate(new):
+            age = outputs[at].version - outputs[0].version if is_mixed else 0
+            times[at][name] = None, age, (len(new) - 1 if is_mixed else lasts[at]) - index
+        return times
+
+    def _back(self, version: int) -> int:
+        if version < 0:
+            return 0
+        at = self._positions[version]
+        return self._backs.setdefault(at, self._earlier[0].get(at, self._call.ticket - version))
+
+    @cached_property
+    def _positions(self) -> dict[int, int]:
+        return {version: at for at, version in enumerate(self._call.inputs)}
+
+    @cached_property
+    def _earlier(self) -> _Note:
+        """A call that is done, and runs again, is given its own ticket."""
+        if self._inputs.has(ticket := self._call.ticket):
+            notes = read_report(Uses.load(self._inputs.read(ticket))[1]).files
+            if note := dict(marshal.loads(notes) if notes else ()).get(NOTE):
+                earlier: _Note = unsqueeze(note)
+                return earlier
+        return {}, []

@@ -1,0 +1,79 @@
+"""The worker's side of `intercept/statuses.c`: which files' times a task has read.
+
+Python gets the status of each file that it opens or tests for, so its system calls show nothing.
+The fields of `os.stat_result` are watched instead.
+"""
+
+import ctypes
+import enum
+import os
+import sys
+from collections.abc import Callable, Iterable
+from stat import ST_INO, ST_MTIME
+from typing import Any
+
+from tessel.ambient import variables
+from tessel.intercept.preload import LIBRARY
+from tessel.worker.files.table import HAS_UNTRACED, Table
+
+LOCKED_SHARED = "k"  #: An event: a traced program has locked one of the store's files.
+_FIELDS = "st_mtime", "st_mtime_ns", "st_ctime", "st_ctime_ns"
+_OF_ALL_FIELDS = "__iter__", "__repr__", "__reduce__", "__eq__", "__ne__", "__hash__"
+#: These only ask whether what they have loaded is out of date.
+_TOOLING = "tessel.", "importlib", "_frozen_importlib", "zipimport", "linecache"
+
+
+class Asking(enum.IntEnum):
+    NO, MAYBE, SURE = 0, 1, 3
+
+
+class Statuses:
+    def __init__(self, table: Table) -> None:
+        self._table, self._library = table, ctypes.PyDLL(LIBRARY)
+        self._ask, self._share = self._library.tessel_view_ask, self._library.tessel_view_share
+        self._ask.argtypes = ctypes.c_uint64, ctypes.c_uint
+        self._share.argtypes = ctypes.c_char_p, ctypes.c_int64, ctypes.c_int64
+
+    def asking(self, inodes: Iterable[int]) -> Asking:
+        """Say whether the call has read the time of any of these files."""
+        asked = (self._ask(inode, 0) for inode in inodes if inode)
+        most = max(asked, default=0) if self._library.tessel_view_has_asked() else 0
+        return Asking(most or bool(self._table.state[0] & HAS_UNTRACED))
+
+    def share(self, private: str, time_ns: int) -> None:
+        """Show a link to one of the store's files as a file of the call's own."""
+        self._share(b"%d" % os.stat(private).st_ino, *divmod(time_ns, 10**9))
+
+    def opening(self, path: str) -> int:
+        """Return a number that is greater for a declared file that the call opened later."""
+        return int(self._library.tessel_view_opening(os.fsencode(path)))
+
+    def watch_python(self) -> None:
+        cls: Any = os.stat_result
+        for field in _FIELDS:
+            setattr(cls, field, property(self._hearing(getattr(cls, field).__get__)))
+        for method in _OF_ALL_FIELDS:
+            setattr(cls, method, self._hearing(getattr(cls, method)))
+
+        def get_item(status: Any, key: Any) -> Any:
+            if type(key) is not int or not 0 <= key < ST_MTIME:
+                self._hear(status)
+            return tuple.__getitem__(status, key)
+
+        cls.__getitem__ = get_item
+        self._library.tessel_view_trust(ctypes.pythonapi.Py_IsInitialized)
+
+    def _hearing(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        def call(status: Any, *args: Any) -> Any:
+            self._hear(status)
+            return function(status, *args)
+
+        return call
+
+    def _hear(self, status: Any) -> None:
+        caller = sys._getframe(1).f_back
+        module = str(caller.f_globals.get("__name__")) if caller else ""
+        if not module.startswith(_TOOLING):
+            # A copy's time shows only if some other code reads it.
+            is_copy = module == "shutil" and not variables.is_watched(variables.TIMES)
+            self._ask(tuple.__getitem__(status, ST_INO), Asking.MAYBE if is_copy else Asking.SURE)
