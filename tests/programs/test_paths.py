@@ -25,13 +25,14 @@ def test_files_are_as_they_were_at_the_error(seed, cluster, tmp_path):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_killed_program_resumes(seed, cluster, tmp_path):
+@pytest.mark.parametrize("edit", ["", "print('edited')\n"], ids=["same", "edited"])
+def test_killed_program_resumes(seed, edit, cluster, tmp_path):
     source = path_program(seed, pending=True)
     source += "Path(tessel.untracked('../ended')).touch()\n"
-    source += "while os.path.exists('../hold'): time.sleep(0.05)\n"
+    source += "while os.path.exists(tessel.untracked('../hold')): time.sleep(0.05)\n"
     folder, slow = tmp_path / "work", {"PAUSE": "0.02"}
-    for each in folder, tmp_path / "expected":
-        write_files(each, {SCRIPT: source, **FILES})
+    write_files(folder, {SCRIPT: source, **FILES})
+    write_files(tmp_path / "expected", {SCRIPT: source + edit, **FILES})
     expected = ORACLE.run(tmp_path / "expected")
     (tmp_path / "ended").unlink()
     (hold := tmp_path / "hold").touch()
@@ -39,4 +40,5 @@ def test_killed_program_resumes(seed, cluster, tmp_path):
         running.wait_for((tmp_path / "ended").exists, "the last line")
         running.kill()
     hold.unlink()
+    write_files(folder, {SCRIPT: source + edit})
     assert_same(expected, cluster.runner.run(folder, env=slow))

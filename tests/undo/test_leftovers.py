@@ -47,6 +47,40 @@ def test_a_data_set_with_random_names_is_not_doubled(project, edit):
     assert project.saved() == [(old, "rows")]
 
 
+@pytest.mark.parametrize("inside", ["", "/data"], ids=["file", "folder"])
+@pytest.mark.parametrize(
+    ("old", "new", "text", "returns"),
+    [
+        ("3f2a9c1be07d4a55-0.parquet", "b81c04e6d9f3427a-0.parquet", "other", False),
+        ("tmpk3x_9qaz", "tmp0bwe7mcu", "other", False),
+        ("part-1799423289.25", "part-1799423291.125", "rows", False),
+        ("part-40213", "part-40288", "rows and more", False),
+        ("control", "doubled", "other", True),
+        ("tas_1990", "tas_1991", "rows", True),
+        ("tas_19990101", "tas_20001231", "other", True),
+        ("ssp245_r1i1p1f1_2015", "ssp585_r2i1p1f1_2100", "other", True),
+    ],
+)
+def test_only_a_name_that_chance_has_changed_stands_in(project, inside, old, new, text, returns):
+    script = 'p = Path("set/{}"); p.parent.mkdir(parents=True); p.write_text("{}")'
+    project.write(script.format(old + inside, "rows"))
+    project.stop()
+    project.write(script.format(new + inside, text))
+    assert old in project.run().stderr
+    assert names(project, "set") == sorted([new] + [old] * returns)
+    assert len(project.saved()) == (not returns)
+
+
+@pytest.mark.parametrize("clearing", ['import shutil; shutil.rmtree("d")', 'os.rename("d", "e")'])
+def test_nothing_returns_to_a_folder_that_the_script_has_cleared(project, clearing):
+    (project / "d").mkdir()
+    project.write('Path("d/part").touch()')
+    project.stop()
+    project.write(f'{clearing}; os.mkdir("d")')
+    project.run()
+    assert (names(project, "d"), project.saved()) == ([], [("part", "")])
+
+
 def test_they_return_after_an_edit_of_the_script(project):
     project.write(MEMBERS.format('"abcd"'))
     project.stop()
@@ -71,11 +105,12 @@ def test_they_return_after_an_edit_of_an_input(project, members):
 
 @pytest.mark.parametrize("test", ["os.path.exists", "os.path.lexists", "os.path.isfile"])
 @pytest.mark.parametrize("was_there", [True, False])
-def test_a_file_that_was_only_tested_for_is_an_input(project, test, was_there):
-    project.write(MEMBERS.format(f'"abc" if {test}("switch") == {was_there} else "z"'))
-    (project / "switch").touch() if was_there else None
+@pytest.mark.parametrize("switch", ["switch", "../switch"])
+def test_a_file_that_was_only_tested_for_is_an_input(project, test, was_there, switch):
+    project.write(MEMBERS.format(f'"abc" if {test}("{switch}") == {was_there} else "z"'))
+    (project / switch).touch() if was_there else None
     project.stop()
-    (project / "switch").unlink() if was_there else (project / "switch").touch()
+    (project / switch).unlink() if was_there else (project / switch).touch()
     project.run()
     assert names(project, "out") == [*"abcz"]
 

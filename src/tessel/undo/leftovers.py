@@ -1,6 +1,6 @@
 """What becomes of leftovers when a job ends: they return, are saved, or are there already.
 
-After an edit, what the last run neither made nor removed returns to its path. With no edit it is
+After an edit, what no later run has dealt with returns; see `footprints`. With no edit it is
 saved: the run has made all that the script makes, and more would double a data set whose parts get
 random names. Each step can be repeated, so after a kill the rest is done in the same way.
 """
@@ -15,14 +15,14 @@ from os import lstat
 
 from tessel.undo import applying, asides, files, looks, plans, rows, stores
 from tessel.undo.choices import Notify, named
+from tessel.undo.footprints import Footprint
 from tessel.undo.jobs import Index, LoggedRun, State
 from tessel.undo.metadata import open_up
 from tessel.undo.plans import Plan, Rewrite
-from tessel.undo.records import DESTRUCTIVE, Head, Kind, changed_paths
+from tessel.undo.records import DESTRUCTIVE, Head, Kind
 from tessel.undo.saving import Saver
 
 _DRAFT = re.compile(r"\.tessel-[0-9a-f]{16}.*")  # Of a task's output, on its way to its path.
-_LEAST_TOKEN = 6  # Characters.
 _RETURNING = ".returning"  # Ends the name of bytes that may be partly back in their file.
 
 
@@ -82,11 +82,6 @@ def _counts(run: LoggedRun) -> bool:
     return run.entry.state in (State.STANDS, State.KEPT)
 
 
-def _differ_by_chance(one: str, other: str) -> bool:
-    """Whether two names are alike but for a long token. Members' numbers differ by less."""
-    return len(one) == len(other) and sum(map(str.__ne__, one, other)) >= _LEAST_TOKEN
-
-
 def _fill(image: str, source: str, spans: list[rows.Span]) -> None:
     with open(image, "r+b", buffering=0) as file:
         for start, stop in spans:
@@ -108,15 +103,10 @@ class _Settling:
     ) -> None:
         self._plan, self._saver, self._returned, self._is_edited = plan, saver, returned, is_edited
         self._directory, self._foreign = index.directory, set(plan.foreign)
-        records = [each for run in later for each in run.records()]
-        self._gone = {path for run in later for path in looks.removed_by(run)}
-        self._touched = changed_paths(records) | self._gone
-        self._read = {each.path for each in records if each.kind == Kind.LOOK and each.b >= 0}
-        self._new = {each.path for each in records if each.kind == Kind.NEW}
-        self._left = {path for path, _ in looks.left_files(plan)}
+        self._later = Footprint(later, plan)
+        self._replaced = set[str]()  # Folders, judged while they were whole.
         self._restored = {move.then for move in plan.moves if move.then}
         self._has_whole_logs = not any(run.log[Head.GAVE_UP] for run in later)
-        self._newcomers: dict[str, dict[int, list[str]]] = {}
 
     def settle(self) -> None:
         for move in self._plan.leftovers():
@@ -138,9 +128,9 @@ class _Settling:
             return self._settle_folder(item, path)
         if asides.is_placeholder(item) or files.starts_with(path, item):
             return
-        if path in self._gone and path not in self._foreign and not files.exists(path):
+        if path in self._later.removed and path not in self._foreign and not files.exists(path):
             return  # A later run has made it again, and has then removed it.
-        if self._returns(path) and not self._has_twin(item, path):
+        if self._returns(item, path):
             if files.exists(path):
                 self._saver.save(path, path, stores.root_of(item))
             with suppress(PermissionError, NotADirectoryError, FileExistsError):
@@ -151,26 +141,29 @@ class _Settling:
     def _settle_folder(self, item: str, path: str) -> None:
         mode, is_missing = stat.S_IMODE(lstat(item).st_mode), not files.exists(path)
         open_up(item)
+        if is_missing and self._is_edited and self._is_dealt_with(item, path):
+            self._replaced.add(path)
         for name in (names := files.names_in(item)):
             self._settle(f"{item}/{name}", f"{path}/{name}")
         with suppress(OSError):
-            if is_missing and not names and self._returns(path):
+            if is_missing and not names and self._returns(item, path):
                 os.makedirs(path)
             if is_missing:
                 os.chmod(path, mode)
 
-    def _returns(self, path: str) -> bool:
+    def _returns(self, item: str, path: str) -> bool:
         if path in self._foreign:
             return not files.exists(path)
-        if not self._is_edited or path in self._touched or self._is_temporary(path):
+        if not self._is_edited or self._is_temporary(path) or self._is_dealt_with(item, path):
             return False
-        if any(each in self._touched and not files.is_folder(each) for each in files.upwards(path)):
-            return False  # The run has removed its folder.
         return not files.exists(path) or self._is_unused_original(path)
+
+    def _is_dealt_with(self, item: str, path: str) -> bool:
+        return files.is_within(path, self._replaced) or self._later.has_dealt_with(path, item)
 
     def _is_unused_original(self, path: str) -> bool:
         """Whether the undo put this file back, and no later run had anything to do with it."""
-        is_used = path in self._read or path in self._returned or files.is_within(path, self._new)
+        is_used = path in self._later.read or path in self._returned
         is_known = self._has_whole_logs and path in self._restored
         return is_known and not is_used and not files.is_folder(path)
 
@@ -179,21 +172,10 @@ class _Settling:
         tops = {top for top in tops if not files.is_within(self._directory, {top})}
         return files.is_within(path, tops)
 
-    def _has_twin(self, item: str, path: str) -> bool:
-        """Whether a later run has made the same bytes beside it, under another random name."""
-        if (folder := os.path.dirname(path)) not in self._newcomers:
-            self._newcomers[folder] = {}
-            for each in (f"{folder}/{name}" for name in files.names_in(folder)):
-                if each not in self._left and files.is_within(each, self._new):
-                    self._newcomers[folder].setdefault(lstat(each).st_size, []).append(each)
-        size = lstat(item).st_size
-        alike = self._newcomers[folder].get(size, ()) if size and path not in self._foreign else ()
-        return any(_differ_by_chance(each, path) and files.are_equal(each, item) for each in alike)
-
     def _settle_bytes(self, rewrite: Rewrite) -> None:
         path, later = rewrite.then, rewrite.later
         kept = rows.gaps(rewrite.lost, 0, rewrite.size)
-        is_untouched = not files.is_within(path, self._touched) and files.is_file(path)
+        is_untouched = not self._later.has_dealt_with(path) and files.is_file(path)
         is_untouched = is_untouched and path not in self._returned
         if is_untouched and self._is_edited and self._can_rewrite(rewrite):
             if rewrite.blocks:
@@ -213,7 +195,7 @@ class _Settling:
         if (
             rewrite.now != rewrite.then
             or rewrite.now in self._foreign
-            or rewrite.then in self._read
+            or rewrite.then in self._later.read
         ):
             return False
         status = lstat(rewrite.then)

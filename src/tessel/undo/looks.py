@@ -7,11 +7,10 @@ from collections.abc import Iterable, Sequence
 from itertools import takewhile
 
 from tessel.undo import files, plans, stores
+from tessel.undo.footprints import Footprint
 from tessel.undo.jobs import LoggedRun, State
 from tessel.undo.records import CHANGES, Kind, Look, Record, changed_paths
 from tessel.undo.seals import Seal
-
-REMOVED = "removed"  #: In a run's folder: the leftovers' paths that its tasks have removed.
 
 
 def has_edited_input(run: LoggedRun, seal: Seal) -> bool:
@@ -25,9 +24,7 @@ def has_edited_input(run: LoggedRun, seal: Seal) -> bool:
                 return True
         elif not files.is_within(look.path, touched) and _differs(look, status):
             return True
-    # Elsewhere, a file that is only tested for is someone's lock or flag as often as an input.
-    tested = (each.path for each in records if each.kind == Kind.PRESENT)
-    present = (path for path in tested if files.is_within(path, {run.index.directory}))
+    present = (each.path for each in records if each.kind == Kind.PRESENT)
     gone = (path for path in present if not (files.exists(path) or stores.is_inside(path)))
     return any(not files.is_within(path, touched) for path in gone)
 
@@ -89,12 +86,6 @@ def overtaken(records: Sequence[Record]) -> list[str]:
     return found
 
 
-def removed_by(run: LoggedRun) -> set[str]:
-    """Return the paths that a run or its tasks made, and then removed."""
-    by_tasks = map(run.relocate, files.load(f"{run.folder}/{REMOVED}") or ())
-    return {*by_tasks, *(each.path for each in run.records() if each.kind == Kind.GONE)}
-
-
 def missed_work(
     run: LoggedRun, *, is_whole: bool, error: str = "", is_edited: bool = True
 ) -> tuple[LoggedRun, list[str]] | None:
@@ -102,80 +93,23 @@ def missed_work(
 
     Of a run that was cut short, that is known only if it has made none of them, or if the text of
     its `error` names one. Without `is_edited`, ask the same of a run in which no edit shows. That
-    must have made none of them, and nothing beside them that could stand in for them.
+    must have made none of them.
     """
     since = takewhile(lambda each: each.entry.state != State.KEPT, reversed(run.index.logged()))
     undone = [each for each in since if each.entry.number < run.entry.number]
     undone = [each for each in undone if not each.entry.is_withdrawn]
     if not (undone := [each for each in undone if may_differ_from(each) == is_edited]):
         return None
-    uses = _Uses(run)
     for earlier in undone:
-        paths = _undone_paths(plans.load(earlier))
-        again = {path for path, item in paths.items() if uses.has_made(path, item)}
-        listed = uses.listed - {each for path in again for each in files.upwards(path)}
-        missed = [path for path in paths.keys() - again if _would_show(path, uses.seen, listed)]
-        if not is_edited:
-            missed = [path for path in missed if not again and not uses.has_made_beside(path)]
+        footprint = Footprint([run], plans.load(earlier))
+        missed = footprint.missed(again := footprint.redone())
+        if again and not is_edited:
+            continue
         if again and not is_whole:
             return (earlier, missed) if (missed := named_in(error, missed)) else None
         if missed:
             return earlier, missed
     return None
-
-
-class _Uses:
-    """The paths that a run has used. One in a renamed folder counts under its first name too."""
-
-    def __init__(self, run: LoggedRun) -> None:
-        self.seen, self.listed, self._new = set[str](), set[str](), set[str]()
-        records, self._gone = run.records(), removed_by(run)
-        self._touched, self._origins = changed_paths(records) | self._gone, dict[str, str]()
-        self._read_empty = set[str]()
-        for each in records:
-            if each.kind == Kind.LOOK and (each.a, each.b) == (Look.READ, 0):
-                self._read_empty.add(each.path)
-            if each.kind == Kind.LOOK:
-                (self.listed if each.a == Look.LISTED else self.seen).update(self._names(each.path))
-            elif each.kind in CHANGES:
-                self._touched.update(self._names(each.path))
-            if each.kind == Kind.NEW:
-                self._new.update(self._names(each.path))
-            elif each.kind == Kind.MOVED:
-                self._touched.update(self._names(each.other))
-                self._origins[each.other] = self._names(each.path)[-1]
-        self._changed_folders = set(map(os.path.dirname, self._touched))
-
-    def has_made(self, path: str, leftover: str) -> bool:
-        if path in self._read_empty and leftover and os.lstat(leftover).st_size:
-            status = files.status_of(path)  # Opening it to add to has made it, with none of that.
-            return not status or status.st_size > 0
-        if not self._touched.isdisjoint(self._names(path)):
-            return True
-        if files.is_within(path, self._new) and files.exists(path):
-            return True
-        if files.is_within(path, self._gone):  # It has made the folder, and then taken that away.
-            return True
-        # SQLite moves this into the database only as the script exits.
-        ahead = files.status_of(f"{path}-wal") if f"{path}-wal" in self._touched else None
-        return bool(ahead and ahead.st_size)
-
-    def has_made_beside(self, path: str) -> bool:
-        """Whether it has changed the nearest folder above a path, as by a name that is random."""
-        folder = next(filter(files.is_folder, files.upwards(os.path.dirname(path))), "/")
-        return folder in self._changed_folders
-
-    def _names(self, path: str) -> list[str]:
-        moved = next((each for each in files.upwards(path) if each in self._origins), None)
-        return [path, self._origins[moved] + path[len(moved) :]] if moved else [path]
-
-
-def _undone_paths(plan: plans.Plan) -> dict[str, str]:
-    """Return them, each with its leftover if it has one."""
-    paths = {move.now: "" for move in plan.moves if move.now and move.then}
-    paths |= {each.then: "" for each in plan.rewrites} | dict(left_files(plan))
-    own = paths.keys() - set(plan.foreign)
-    return {path: paths[path] for path in own if not stores.is_inside(path)}
 
 
 def named_in(text: str, paths: Iterable[str]) -> list[str]:
@@ -186,12 +120,6 @@ def named_in(text: str, paths: Iterable[str]) -> list[str]:
         for path in paths
         if any(os.path.basename(e) in words for e in files.upwards(path) if not files.exists(e))
     ]
-
-
-def _would_show(path: str, seen: set[str], listed: set[str]) -> bool:
-    """Whether a look or a listing would have met a path, or a folder that is missing with it."""
-    absent = [each for each in files.upwards(path) if not files.exists(each)]
-    return path in seen or any(each in seen or os.path.dirname(each) in listed for each in absent)
 
 
 def is_edited_since(run: LoggedRun) -> bool:
@@ -206,14 +134,6 @@ def may_differ_from(run: LoggedRun) -> bool:
     """The same, or other variables."""
     later = run.index.runs[run.entry.number + 1 :]
     return is_edited_since(run) or any(each.has_other_variables for each in later)
-
-
-def left_files(plan: plans.Plan) -> Iterable[tuple[str, str]]:
-    """Yield each leftover but the folders: its path, and where it now lies."""
-    for move in plan.leftovers():
-        for item, status in files.walk(move.slot):
-            if not stat.S_ISDIR(status.st_mode):
-                yield move.now + item[len(move.slot) :], item
 
 
 def _looks(records: Sequence[Record]) -> list[Record]:

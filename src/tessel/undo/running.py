@@ -17,6 +17,7 @@ from tessel.undo import (
     files,
     finding,
     flags,
+    footprints,
     leftovers,
     looks,
     neighbours,
@@ -54,8 +55,10 @@ class Run:
             self._head = memoryview(mmap.mmap(log.fileno(), HEAD_BYTES)).cast("q")
         self._steps, self._numbers = Steps(logged, notify), itertools.count()
         self._lock, self._removed = threading.Lock(), set[str]()
-        plans = (plan for _, plan in leftovers.undone_plans(logged.index))
+        plans = [plan for _, plan in leftovers.undone_plans(logged.index)]
         self._slots = [{move.now: move.slot for move in plan.leftovers()} for plan in plans]
+        self._undone = {step[0] for plan in plans for step in (*plan.moves, *plan.rewrites)}
+        self._above_undone = {each for path in self._undone for each in files.upwards(path)}
         self._process, self._is_over = os.getpid(), False
         _hide_import_listings()
 
@@ -112,7 +115,7 @@ class Run:
 
     def saw_removed(self, path: str) -> None:
         """Note that a task has removed a path, which may never have been on disk in this run."""
-        if any(files.is_within(path, slots) for slots in self._slots):
+        if path in self._above_undone or files.is_within(path, self._undone):
             self._removed.add(path)
 
     def leftover(self, path: str) -> str | None:
@@ -301,7 +304,7 @@ class Run:
 
     def _sum_up(self) -> None:
         if self._removed:
-            files.store(f"{self.log_folder}/{looks.REMOVED}", sorted(self._removed))
+            files.store(f"{self.log_folder}/{footprints.REMOVED}", sorted(self._removed))
         neighbours.warn(self._logged, self._notify)
 
     def _sync_results(self) -> bool:
