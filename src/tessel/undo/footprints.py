@@ -16,7 +16,7 @@ from tessel.undo.records import CHANGES, Kind, Look, Record, changed_paths
 from tessel.undo.stand_ins import StandIns
 
 REMOVED = (
-    "removed"  #: In a run's folder: what its tasks removed, which may never have been on disk.
+    "removed"  #: In a run's folder: what its tasks removed, on disk or not.
 )
 
 

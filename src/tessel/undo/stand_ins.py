@@ -72,12 +72,12 @@ def _are_unlike(one: str, other: str) -> bool:
 
 def _are_scrambled(one: str, other: str) -> bool:
     """Whether they differ only in a token, in which letters and digits take turns."""
-    start = len(os.path.commonprefix([one, other]))
-    stop = len(one) - len(os.path.commonprefix([one[::-1], other[::-1]]))
-    tokens = one[start:stop], other[start:stop]
-    turns = sum(len(_TURN.findall(token)) for token in tokens)
-    is_dense = 3 * sum(map(str.__ne__, *tokens)) >= 2 * (stop - start)
-    return _are_unlike(one, other) and is_dense and turns >= _LEAST_TURNS
+    if not _are_unlike(one, other):
+        return False
+    places = [at for at, character in enumerate(one) if character != other[at]]
+    start, stop = places[0], places[-1] + 1
+    turns = sum(len(_TURN.findall(name[start:stop])) for name in (one, other))
+    return 3 * len(places) >= 2 * (stop - start) and turns >= _LEAST_TURNS
 
 
 def _differ_much(one: str, other: str) -> bool:
