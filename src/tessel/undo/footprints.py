@@ -15,9 +15,7 @@ from tessel.undo.plans import Plan
 from tessel.undo.records import CHANGES, Kind, Look, Record, changed_paths
 from tessel.undo.stand_ins import StandIns
 
-REMOVED = (
-    "removed"  #: In a run's folder: what its tasks removed, on disk or not.
-)
+REMOVED = "removed"  #: In a run's folder: what its tasks removed, on disk or not.
 
 
 class Footprint:
