@@ -57,7 +57,8 @@ class Run:
         self._lock, self._removed = threading.Lock(), set[str]()
         plans = [plan for _, plan in leftovers.undone_plans(logged.index)]
         self._slots = [{move.now: move.slot for move in plan.leftovers()} for plan in plans]
-        self._undone = {step[0] for plan in plans for step in (*plan.moves, *plan.rewrites)}
+        self._undone = {move.now for plan in plans for move in plan.moves}
+        self._undone |= {each.now for plan in plans for each in plan.rewrites}
         self._above_undone = {each for path in self._undone for each in files.upwards(path)}
         self._process, self._is_over = os.getpid(), False
         _hide_import_listings()
