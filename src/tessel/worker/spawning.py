@@ -12,31 +12,31 @@ from typing import Any
 
 from tessel.values.imports import loaded_modules
 
-#: One of these is imported just before the first such process starts.
-_STARTERS = "multiprocessing.popen_spawn_posix", "multiprocessing.popen_forkserver"
+#: One of these is imported just before the first such process starts. Its package has a `spawn`.
+_STARTERS = ".popen_spawn_posix", ".popen_forkserver", ".popen_loky_posix"
 
 
 class _Finder:
     """It finds nothing, and only hears of imports."""
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> None:
-        if name in _STARTERS:
-            _add_folders()
+        if name.endswith(_STARTERS):
+            _add_folders(name.rpartition(".")[0])
 
 
 def watch() -> None:
-    sys.meta_path.insert(0, _Finder())
-    if sys.modules.keys() & _STARTERS:
-        _add_folders()
+    sys.meta_path.insert(0, finder := _Finder())
+    for name in list(sys.modules):
+        finder.find_spec(name, None)
 
 
 @functools.cache
-def _add_folders() -> None:
-    spawn: Any = importlib.import_module("multiprocessing.spawn")
+def _add_folders(package: str) -> None:
+    spawn: Any = importlib.import_module(f"{package}.spawn")
     describe = spawn.get_preparation_data
 
-    def with_folders(name: str) -> Any:
-        data = describe(name)
+    def with_folders(*args: Any, **kwargs: Any) -> Any:
+        data = describe(*args, **kwargs)
         return data | {"sys_path": [*_users_folders(), *data["sys_path"]]}
 
     spawn.get_preparation_data = with_folders

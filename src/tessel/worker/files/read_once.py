@@ -11,8 +11,11 @@ reports what they found, and the job stops if the script has something else ther
 import functools
 import os
 import re
+import sys
 from collections.abc import Container, Iterator
 from contextlib import contextmanager
+from enum import IntEnum
+from itertools import zip_longest
 from pathlib import PurePath
 from traceback import walk_stack
 from types import CodeType, FrameType, FunctionType, ModuleType
@@ -26,9 +29,18 @@ from tessel.values.uses import Read, name_of
 from tessel.worker.files import purposes
 
 _MAX_KEPT = 256
-_PACKAGE = __name__.partition(".")[0] + "."
+_UNSET = None, id(None), id(False)
+_CALLERS = __name__.partition(".")[0] + ".", "threading", "concurrent.", "asyncio."
 _HARMLESS = re.compile(r"/\.cache/|matplotlib|fontlist")  # Its settings go with each call.
 _of_imports: dict[str, Sight] = {}
+
+
+class _Evidence(IntEnum):
+    """That a library has kept a file's content."""
+
+    NONE = 0
+    SOME = 1  # Enough to make later calls depend on the file,
+    CLEAR = 2  # and to refuse a change to it.
 
 
 class _State(NamedTuple):
@@ -52,16 +64,19 @@ class _Function:
         if isinstance(owner, type):
             holders += owner, *(each for each in list(names.values()) if type(each) is owner)
         self._tables: list[Any] = [names, *filter(None, map(_attributes_of, holders))]
-        self._before = self._state()
+        self._before, self._modules = self._state(), len(sys.modules)
 
-    def has_kept(self, path: str, *, is_chosen: bool) -> bool:
-        """A list that only grows as the user's file is read is one of plug-ins, say."""
-        now = self._state()
-        if self._is_cached or now.values != self._before.values:
-            return True
-        if now.sizes == self._before.sizes:
-            return False
-        return is_chosen or any(_is_named(path, each) for each in self._containers())
+    def evidence(self, path: str, *, is_chosen: bool) -> _Evidence:
+        """As it first reads a file of the user's choice, it may only have loaded its plug-ins."""
+        before, now = self._before, self._state()
+        has_grown = now.sizes != before.sizes
+        if self._is_cached or (has_grown and any(_is_named(path, c) for c in self._containers())):
+            return _Evidence.CLEAR
+        was_unset = any(old in _UNSET and old != new for old, new in zip_longest(before[0], now[0]))
+        if was_unset or now.sizes.count(0) < before.sizes.count(0):
+            has_imported = len(sys.modules) != self._modules
+            return _Evidence.SOME if has_imported and not is_chosen else _Evidence.CLEAR
+        return _Evidence(now.values != before.values or (has_grown and is_chosen))
 
     def _values(self) -> Iterator[Any]:
         return (table[name] for table in self._tables for name in self._names if name in table)
@@ -130,7 +145,7 @@ class ReadOnce:
             return
         for frame in () if is_in_import else stack:
             module = str(frame.f_globals.get("__name__"))
-            if is_user_file(frame.f_code.co_filename) or module.startswith(_PACKAGE):
+            if is_user_file(frame.f_code.co_filename) or module.startswith(_CALLERS):
                 break
             frames.append(frame)
             if frame.f_code not in self._functions:
@@ -146,8 +161,8 @@ class ReadOnce:
         for path, readings in list(self._readings.items()):
             read = reads.get(path)
             is_plain = read and read.sight.shape in (Shape.FILE, Shape.MISSING, Shape.UNSTEADY)
-            if read and is_plain and path not in written and _is_kept(path, readings):
-                self.kept[path], read.is_kept = read.sight, True
+            if read and is_plain and path not in written and (found := _evidence(path, readings)):
+                self.kept[path], read.is_kept = read.sight, found is _Evidence.CLEAR
         self.is_spent |= len(self.kept) > _MAX_KEPT
         self.forget()
 
@@ -165,10 +180,13 @@ class ReadOnce:
 READ_ONCE = ReadOnce()
 
 
-def _is_kept(path: str, readings: dict[object, _Reading]) -> bool:
-    return any(
-        is_in_import or any(each.has_kept(path, is_chosen=is_chosen) for each in functions)
-        for functions, is_in_import, is_chosen in list(readings.values())
+def _evidence(path: str, readings: dict[object, _Reading]) -> _Evidence:
+    if any(each.is_in_import for each in list(readings.values())):
+        return _Evidence.CLEAR
+    return max(
+        function.evidence(path, is_chosen=each.is_chosen)
+        for each in list(readings.values())
+        for function in each.functions
     )
 
 
@@ -189,9 +207,11 @@ def _attributes_of(holder: object) -> Any:
 def _arguments_of(frame: FrameType) -> list[Any]:
     code = frame.f_code
     names = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
-    return list(map(frame.f_locals.get, names))
+    given: list[Any] = list(map(frame.f_locals.get, (*names, "args")))
+    return [*given, *(each for item in given if type(item) in (list, tuple) for each in item)]
 
 
 def _is_named(path: str, items: Any) -> bool:
     texts = (str(each) for each in list(items) if issubclass(type(each), str | PurePath))
-    return os.path.basename(path) in map(os.path.basename, texts)
+    names = filter(None, (os.path.basename(text.rstrip("/")) for text in texts))
+    return any(f"/{name}/" in f"{path}/" or f"/{name}." in path for name in names)

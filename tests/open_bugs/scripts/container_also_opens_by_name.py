@@ -1,0 +1,29 @@
+#: Proven limits
+#: A program that cannot be followed, such as a container, is handed a file's path and also opens it by
+#: a name of its own: it reads the disk's version. A notice names the line. Use only the path.
+#: Shows: another stdout: exit status 0
+"""Its twin, which opens `words[1]`, is right. See journal/untraced-programs.md."""
+
+import subprocess
+import time
+from pathlib import Path
+
+from tessel import ReadFile, task
+
+CODE = """#include <stdio.h>
+int main(int count, char **words) { return getc(fopen("namelist", "r")); }
+"""
+subprocess.run(["cc", "-static", "-xc", "-", "-o", "apptainer"], input=CODE.encode(), check=True)
+
+
+@task
+def model(namelist: ReadFile):
+    time.sleep(1)
+    return subprocess.call(["./apptainer", namelist])
+
+
+results = []
+for member in range(3):
+    Path("namelist").write_text(str(member))
+    results.append(model("namelist"))
+print(results)
