@@ -17,7 +17,6 @@ from tessel.ambient import (
     logged_warnings,
     patches,
     state,
-    variables,
 )
 from tessel.ambient.binding import Binding
 from tessel.ambient.carried import Carried
@@ -30,6 +29,7 @@ from tessel.ambient.standard_input import Bait
 from tessel.ambient.tables import ABSENT, Snapshot
 from tessel.values import codec, errors, hooks, origin, threads
 from tessel.values._guard import Guard
+from tessel.values.residue import Settings
 
 #: Among the watched names: if any task may change a setting; before the dotted name of a library's
 #: function that one calls; and before that of an attribute that one assigns to.
@@ -48,6 +48,8 @@ class Guest:
         self._threads: dict[str, int] | None = threads.chosen_in(origin.environment)
         #: Says whether the last task left nothing for `after_task` to deal with.
         self.is_untouched: Callable[[], bool] = bool
+        #: Told what is lent with each new state.
+        self.on_state: Callable[[Settings], None] = lambda lent: None
         self._holds: Callable[[], bool] = bool
         self._enter_directory, self._discard = enter_directory, discard
         self._script_seeded: tuple[str, ...] = ()
@@ -103,6 +105,7 @@ class Guest:
             if cores != self.cores or contents.threads != self._threads:
                 self._threads = contents.threads
                 threads.limit(threads.loaded_pools(), self._threads, cores)
+            self.on_state(contents.lent)
         self.state, self.cores = wanted, cores
 
     def _take_steps(self, steps: list[Step], contents: state.Contents, cores: int) -> None:
@@ -117,7 +120,7 @@ class Guest:
     def after_task(self) -> None:
         if (taken := self._taken) is not None:
             self.state = self._taken = None
-            taken.hand_back()
+            taken.put_away()
         logged_warnings.end_task()
         self._check_generators()
         self._input.check()
@@ -139,8 +142,7 @@ class Guest:
     def _tell_leftovers(self) -> None:
         """The process's own tables are put back with the next state, and libraries' here."""
         before, left = self._before, state.EVERYTHING.diff(self._before)
-        kept = variables.read()
-        left += [(t, k, None) for t, k in before if t == "variables" and k not in kept]
+        left = [change for change in left if change[0] != "variables"]
         libraries.TABLES.apply(
             (table, key, before.get((table, key), ABSENT))
             for table, key, _ in left
@@ -152,7 +154,7 @@ class Guest:
                 (table, ".".join(map(str, key)) if table == data.NAME else str(key))
                 for table, key, _ in left
                 if len(sys.modules) == self._modules
-                if table == "variables" or before.get((table, key)) is not None
+                if before.get((table, key)) is not None
             ]
             hooks.tell("leftovers", b"".join(codec.encode([left])), places)
 

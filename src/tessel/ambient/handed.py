@@ -7,10 +7,9 @@ import contextlib
 from collections.abc import Iterator
 from typing import Any
 
-from tessel.ambient import figures, variables
+from tessel.ambient import figures
 from tessel.values import hooks
 
-VARIABLES = "variables"  #: Present if the task's compiled code may set environment variables.
 FIGURES = "figures"  #: The numbers of the figures that would be open line by line.
 #: In the script, what the call that is being made gets.
 current: dict[str, Any] = {}
@@ -32,14 +31,7 @@ class Taken:
     """What a worker holds for one task."""
 
     def __init__(self, handed: dict[str, Any]) -> None:
-        self._variables = variables.behind() if VARIABLES in handed else None
         figures.elsewhere[:] = handed.get(FIGURES, ())
-
-    def hand_back(self) -> None:
-        if self._variables is not None and (changed := variables.set_since(self._variables)):
-            variables.take_on(changed)  # So that the next state undoes it.
-            hooks.tell("exported", changed)
-        self.put_away()
 
     def put_away(self) -> None:
         """Leave nothing for a task that is not handed it."""

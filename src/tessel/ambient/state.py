@@ -27,6 +27,7 @@ from tessel.values import allocation, codec, hooks, imports, literals, origin, t
 from tessel.values._guard import Guard, directory
 from tessel.values.errors import CannotTravel
 from tessel.values.process import Meaning, State
+from tessel.values.residue import Settings
 
 #: All that a task can leave changed, and the script take on.
 EVERYTHING = Tables(
@@ -34,6 +35,8 @@ EVERYTHING = Tables(
 )
 #: Names of what workers look at after each task: see `ambient.guest`. The script adds to it.
 watched: set[str] = set()
+#: The variables that tasks had left set when the script last knew. It spares calls a second run.
+lent: Settings = {}
 _USUAL_UMASK = 0o022
 _USUAL_BUFFER_SIZE = 8192
 _USUAL_DECIMAL_REST = -999999, 999999, 1, 0
@@ -55,6 +58,7 @@ class Contents(NamedTuple):
     watched: list[str]
     has_input: bool  #: Whether text waits on the script's standard input.
     unseen: dict[str, str | None]  #: Variables that compiled code has set.
+    lent: Settings
     handed: dict[str, Any]
     threads: dict[str, int]  #: The user's numbers, by library.
     steps: list[tuple[Any, ...]]  #: The fields of each.
@@ -113,6 +117,7 @@ def limit_numba_threads(cores: int) -> None:
 
 
 def _capture() -> State:
+    variables.on_capture()
     own, found, (loaded, surveyed) = process.TABLES.capture(), patches.find(), hooks.survey()
     contents = Contents(
         origin.directory,
@@ -128,6 +133,7 @@ def _capture() -> State:
         sorted(watched.union(surveyed)),
         standard_input.has_text(),
         dict(variables.unseen),
+        lent,
         handed.current,
         threads.in_force(origin.environment),
         list(map(tuple, steps.taken)),
@@ -157,9 +163,7 @@ def _meaning(contents: Contents, own: Snapshot) -> Meaning:
     if errors["bufsize"] == _USUAL_BUFFER_SIZE:  # It sets the order of some sums.
         del errors["bufsize"]
     effects: list[Change] = [("unseen", *item) for item in sorted(contents.unseen.items())]
-    effects += [
-        ("handed", *item) for item in contents.handed.items() if item[0] != handed.VARIABLES
-    ]
+    effects += [("handed", *item) for item in contents.handed.items()]
     effects += [("step", step.kind, step.data) for step in steps.taken]
     if origin.is_reusable and (umask := own["interpreter", "umask"]) != _USUAL_UMASK:
         effects.append(("interpreter", "umask", umask))

@@ -1,49 +1,110 @@
 """Environment variables. Import it before the script's first line, to see `os.putenv`.
 
-A task's change ends with its task. That is harmless until something else reads the variable, so
-each process tells what is set and seen, and the script compares those in program order.
+The script's own go with each call. What a task sets is residue: see `worker.variables` and
+`script.residue.environment`. For the keys, see `intercept.variables`.
 """
 
 import ctypes
+import functools
+import importlib.machinery
 import itertools
 import os
-import re
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
 
 from tessel.ambient import figures, workdir
 from tessel.ambient.tables import Table, announce
+from tessel.intercept import variables as touches
+from tessel.intercept.variables import COMPILED, PYTHONS
 from tessel.values import hooks, origin
+from tessel.values._guard import Guard
 from tessel.values.modules import is_user_file
+from tessel.values.residue import Settings
 
 #: Among the watched names, which no variable can have, if the user's code asks for a file's time.
 TIMES = "=times"
+#: The same, if tasks may set variables.
+SET_BY_TASKS = "=variables"
 _watched: set[str] = set()
 _direct: dict[str, Any] = {}  # What `os.putenv` and `os.unsetenv` have done behind `os.environ`.
-#: What tasks' compiled code has set, which `os.environ` does not show. None if it has unset one.
+#: What the script's compiled code has set, which `os.environ` does not show. None has been unset.
 unseen: dict[str, str | None] = {}
 SETTERS = frozenset({"setenv", "putenv", "unsetenv"})  #: Of the C library.
+#: Told the name before a read of `os.environ`, or "" before a listing.
+on_read: Callable[[str], None] = functools.partial(touches.note, sets=False)
+#: In the script, deals with the touches in the log.
+on_capture: Callable[[], None] = lambda: None  # noqa: E731
+#: In a worker, the names that the task has given to `setdefault` before any other read.
+defaults: set[str] = set()
 _libc = ctypes.PyDLL(None)
 _environ = ctypes.POINTER(ctypes.c_char_p).in_dll(_libc, "environ")
 _Plain: Any = type(os.environ)
+_data: dict[bytes, bytes] = vars(os.environ)["_data"]
 
 
 class _Environment(_Plain):  # type: ignore[misc]
-    def __getitem__(self, name: str) -> Any:
-        if name in _watched and _is_asked_for(name):
-            _tell_read(name)
+    def __getitem__(self, name: Any) -> Any:
+        if touches.log.is_on and (encoded := self.encodekey(name)):
+            on_read(os.fsdecode(encoded))
         return super().__getitem__(name)
 
-    def __setitem__(self, name: str, value: str) -> None:
-        super().__setitem__(name, value)
-        _tell_change(name, value)
+    def __iter__(self) -> Any:
+        on_read("")
+        return super().__iter__()
 
-    def __delitem__(self, name: str) -> None:
-        super().__delitem__(name)
-        _tell_change(name, "\0")  # No variable can have this value.
+    def __len__(self) -> Any:
+        on_read("")
+        return super().__len__()
+
+    def __repr__(self) -> Any:
+        on_read("")
+        return super().__repr__()
+
+    def __setitem__(self, name: Any, value: Any) -> None:
+        _change(super().__setitem__, name, value)
+
+    def __delitem__(self, name: Any) -> None:
+        self[name]
+        _change(super().__delitem__, name)
+
+    def setdefault(self, name: Any, value: Any) -> Any:
+        count = touches.log.count
+        if name not in self and touches.log.count > count:
+            defaults.add(os.fsdecode(name))
+            _change(super().__setitem__, name, value, is_default=True)
+        return super().setdefault(name, value)
+
+
+def _change(method: Callable[..., None], name: Any, *value: Any, is_default: bool = False) -> None:
+    if touches.log.is_on and _is_for_an_import():
+        with touches.paused():
+            return method(name, *value)
+    method(name, *value)
+    if not is_default:
+        defaults.discard(os.fsdecode(name))
+    return touches.note(os.fsdecode(name), sets=True)
+
+
+def _is_for_an_import() -> bool:
+    """What a library sets as it loads, it sets in each process that uses it."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib"):
+        if is_user_file(frame.f_code.co_filename):
+            return False
+        frame = frame.f_back
+    return frame is not None
+
+
+@functools.cache
+def follow() -> None:
+    """From now on, the log of touches has those of `os.environ`, and none of an import's."""
+    os.environ.__class__ = os.environb.__class__ = _Environment
+    loader = importlib.machinery.ExtensionFileLoader
+    for name in "create_module", "exec_module":
+        setattr(loader, name, touches.paused()(getattr(loader, name)))
 
 
 def watch(names: list[str]) -> None:
@@ -51,89 +112,63 @@ def watch(names: list[str]) -> None:
     if workdir.NAME in names:
         workdir.watch()
     _watched.update(names)
-    if not all(name.startswith("=") for name in names):
-        if type(os.environ) is not _Environment:
-            sys.addaudithook(_hear)
-        os.environ.__class__ = _Environment
 
 
 def is_watched(name: str) -> bool:
     return name in _watched
 
 
-def _hear(event: str, arguments: tuple[Any, ...]) -> None:
-    """A shell reads the variables that its command names."""
-    if event == "os.system" or (event == "subprocess.Popen" and arguments[3] is None):
-        for name in _watched.intersection(re.findall(r"\$\{?(\w+)", str(arguments))):
-            _tell_read(name)
-
-
-def _tell_read(name: str) -> None:
-    hooks.tell("saw", name, os.fsdecode(os.environb.get(os.fsencode(name), b"\0")))
-
-
-def _tell_change(name: str, value: str) -> None:
-    if name in _watched and any(is_user_file(frame.f_code.co_filename) for frame in _callers()):
-        hooks.tell("set", name, value)
-
-
-def _is_asked_for(name: str) -> bool:
-    """A copy of the whole environment is no read: the child that gets it may not care."""
-    lookups = ("get", "getenv", "__contains__")
-    frame = next(frame for frame in _callers() if frame.f_code.co_name not in lookups)
-    # `dict(os.environ)` reads every variable from a frame that does not name it.
-    if name not in frame.f_code.co_consts:
-        return False
-    # A library that looks as it is imported would line by line have been imported only once.
-    importing = (each.f_code.co_filename.startswith("<frozen importlib") for each in _callers())
-    return is_user_file(frame.f_code.co_filename) or not any(importing)
-
-
-def _callers() -> Iterator[FrameType]:
-    frame: FrameType | None = sys._getframe()
-    while frame is not None:
-        if frame.f_globals is not globals():
-            yield frame
-        frame = frame.f_back
-
-
 def read(_: Any = None) -> dict[str, str]:
-    """Return the environment that a child program would get."""
-    return {
-        name: value for name, value in (dict(os.environ) | _direct).items() if value is not None
-    }
+    """Return the environment that a child program would get, but for what is `unseen`."""
+    seen = {os.fsdecode(name): os.fsdecode(value) for name, value in [*_data.items()]}
+    return {name: value for name, value in (seen | _direct).items() if value is not None}
 
 
 def differences(old: dict[str, Any], new: dict[str, Any]) -> dict[str, str | None]:
     return {name: new.get(name) for name in sorted(old | new) if old.get(name) != new.get(name)}
 
 
-def behind() -> tuple[dict[str, str], dict[str, str]]:
-    """Return the environment as Python has it, and as the C library has."""
+def both() -> Settings:
+    """Return both environments, by key."""
     entries: Iterator[bytes] = (_environ[at] for at in itertools.count()) if _environ else iter(())
     parts = (os.fsdecode(entry).partition("=") for entry in itertools.takewhile(bool, entries))
-    return read(), {name: value for name, _, value in parts}
+    found: Settings = {COMPILED + name: value for name, _, value in parts}
+    return found | {PYTHONS + os.fsdecode(n): os.fsdecode(value) for n, value in [*_data.items()]}
 
 
-def set_since(before: tuple[dict[str, str], dict[str, str]]) -> dict[str, str | None]:
-    """Return what compiled code has set since `behind`, but for libraries' private notes."""
-    seen, actual = behind()
-    return {
-        name: value
-        for name, value in differences(before[1], actual).items()
-        if not name.startswith("_") and not before[0].get(name) != seen.get(name) == value
-    }
+def put(settings: Settings) -> None:
+    """Do as another process has done. That is no touch."""
+    with touches.paused():
+        for key, value in settings.items():
+            name = os.fsencode(key[1:])
+            if value is None:
+                _data.pop(name, None) if key[0] == PYTHONS else _libc.unsetenv(name)
+            elif key[0] == PYTHONS:
+                _data[name] = os.fsencode(value)
+            else:
+                _libc.setenv(name, os.fsencode(value), 1)
+        if COMPILED + "TZ" in settings:
+            time.tzset()
+
+
+def note_unseen(names: set[str]) -> None:
+    """The script has set these in one of its environments."""
+    seen, actual = read(), both()
+    for name in names:
+        unseen[name] = actual.get(COMPILED + name)
+        if unseen[name] == seen.get(name) or is_private(name):
+            del unseen[name]
+
+
+def is_private(name: str) -> bool:
+    """Say whether it is a compiled library's note to itself, if `os.environ` does not have it."""
+    return name.startswith("__") or name == origin.FORTRAN_UNBUFFERED
 
 
 def take_on(changes: dict[str, str | None]) -> None:
-    """Do as compiled code has done in another process."""
-    for name, value in changes.items():
-        if value is None:
-            _libc.unsetenv(os.fsencode(name))
-        else:
-            _libc.setenv(os.fsencode(name), os.fsencode(value), 1)
+    """Give a worker what is `unseen` in the script."""
+    put({COMPILED + name: value for name, value in changes.items()})
     unseen.update(changes)
-    hooks.state_changed()
 
 
 def undo_unseen() -> None:
@@ -153,12 +188,18 @@ def _write(_: Any, name: str, value: str | None) -> None:
         time.tzset()
 
 
+def _keep(_: Any, guard: Guard) -> None:
+    guard.expect_attribute(touches.log, "changes", touches.log.changes)
+
+
 def _note(name: Any, value: Any = None) -> None:
+    if hooks.in_worker and touches.log.is_on:  # The task's change will be undone.
+        return
     _direct.pop(os.fsdecode(name), None)
     unseen.pop(os.fsdecode(name), None)
     if type(name) is str and name != origin.FORTRAN_UNBUFFERED:  # `os.environ` passes bytes.
         _direct[name] = value and os.fsdecode(value)
 
 
-TABLE = Table("os", read, _write)
+TABLE = Table("os", read, _write, keep=_keep)
 announce(os, "putenv", "unsetenv", then=_note)

@@ -5,6 +5,7 @@
 #include "faults.h"
 #include "libraries.h"
 #include "observer.h"
+#include "variables.h"
 
 #include <spawn.h>
 
@@ -176,6 +177,7 @@ static int interpret(const char *interpreter, const char *option, const char *sc
 static int launch(const char *path, char *const *arguments, Launch how) {
     Place place;
     Program program;
+    note_environment(how.environment);
     if (!is_viewing() && !is_observed())
         return execute(path, arguments, how.environment, how.spawn);
     if (look(&place, AT_FDCWD, path, FOLLOW, EXECUTED) < 0 ||
@@ -354,6 +356,7 @@ static char *wrap_command(const char *command) {
 static bool follows_shell(void) { return is_viewing() || (is_observed() && can_observe("/bin/sh")); }
 
 int system(const char *command) {
+    note_environment(environ);
     if (ANNOUNCE(STARTING, AT_FDCWD, command) < 0)
         return -1;
     if (!command || !follows_shell())
@@ -365,6 +368,7 @@ int system(const char *command) {
 }
 
 FILE *popen(const char *command, const char *mode) {
+    note_environment(environ);
     if (ANNOUNCE(STARTING, AT_FDCWD, command) < 0)
         return NULL;
     if (!follows_shell())

@@ -66,7 +66,10 @@ class Waiter:
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
         self.aliases = Aliases(link, sites, self.objects, output)
         files.retirer.judge = judge = Judge(
-            link, sites, Named(lambda: min(link.settled, output.cleared()))
+            link,
+            sites,
+            Named(lambda: min(link.settled, output.cleared())),
+            files.retirer.later_reports,
         )
         self.aliases.on_objects = judge.objects.note_call
         Entries(link, judge, output)

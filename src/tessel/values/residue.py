@@ -75,6 +75,23 @@ class Value(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 FRESH = Value(0, {})  #: As in a new process.
 State = dict[Variable, Value]
+#: Environment variables, by their keys in `intercept.variables`. None is not set.
+Settings = dict[str, str | None]
+
+
+class Touches(msgspec.Struct, array_like=True):
+    """A call's, of environment variables."""
+
+    given: Settings  #: What it found in place of the script's own.
+    reads: list[str] = []  #: Before it set them.
+    #: By each environment that it read whole, what it had set there by then.
+    listed: dict[str, list[str]] = {}
+    changes: Settings = {}
+    restored: list[str] = []  #: Those that it set to the script's own values.
+    defaults: list[str] = []  #: The names that it met first, and set only, by `setdefault`.
+
+    def has_read(self, key: str) -> bool:
+        return key in self.reads or key not in self.listed.get(key[0], [key])
 
 
 class Start(msgspec.Struct, array_like=True):
@@ -85,6 +102,7 @@ class Start(msgspec.Struct, array_like=True):
     #: It is to run twice in one process, since what it leaves cannot travel. The second run counts.
     is_repeated: bool = False
     is_own: bool = False  #: The script asked nothing, and the worker had this from earlier calls.
+    variables: Settings | None = None  #: What earlier tasks have set.
 
 
 class Lookups(msgspec.Struct, array_like=True):
@@ -107,6 +125,7 @@ class Left(msgspec.Struct, array_like=True):
     #: The holders that could not take on their start.
     unfit: list[str]
     lookups: dict[str, Lookups] = {}  #: By holder.
+    variables: Touches | None = None
 
 
 encode = msgspec.msgpack.Encoder().encode

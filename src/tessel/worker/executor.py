@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from tessel.ambient import compiled
 from tessel.ambient.guest import Guest
 from tessel.ambient.installed.replayer import GoneTooFar
+from tessel.intercept.variables import log as _touches
 from tessel.values import (
     blanks,
     codec,
@@ -84,6 +85,8 @@ class Executor:
         self._arguments: Arguments | None = None
         self._guest = Guest(self._view.enter_directory, self._discard)
         self._residue = Residue(self._guest.carried, self._view)
+        self._variables = self._residue.variables
+        self._guest.on_state = self._variables.enter
         self._stragglers = Stragglers(self._view, self._sandbox.is_declared_output)
 
     @property
@@ -304,14 +307,15 @@ class Executor:
         return arguments
 
     def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
-        if is_followed := _libraries or program.caches or self._residue.is_busy:
+        is_followed = _libraries or program.caches or self._residue.is_busy
+        if is_followed or self._variables.given:
             self._residue.before_task(program)
         if program.has_finalizers:
             finalizers.begin_task()
         if (replayer := self._guest.replayer).needs_tasks:
             replayer.before_task(program.names, [*program.values(), function, args, kwargs])
         self._gauge.enter(measured=program.has_memory_limit)
-        began = _clock()
+        began, _touches.is_on = _clock(), True
         try:
             result = function(*args, **kwargs)
         except BaseException as error:
@@ -319,12 +323,17 @@ class Executor:
             raise
         finally:
             self._seconds = _clock() - began
+            _touches.is_on = False
             self._gauge.leave()
             if replayer.needs_tasks:
                 replayer.after_task()
             may_have_started = self._seconds > MIN_SECONDS
             if may_have_started or _thread._count():
+                _touches.is_on = True
                 may_have_started |= self._stragglers.await_joined(program.name)
+                _touches.is_on = False
+            if _touches.count or self._variables.given:
+                self._residue.note_variables()
             if program.has_finalizers:
                 finalizers.end_task()
             if may_have_started:

@@ -13,13 +13,14 @@ from tessel.values import codec, residue
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 from tessel.values.report import TaskReport, read_report
-from tessel.values.residue import FRESH, Left, Start, State
+from tessel.values.residue import FRESH, Left, Start, State, Touches
 from tessel.values.uses import Uses
 from tessel.wire.work import Body, Call, Kind
 from tessel.worker.entries import Entries
 from tessel.worker.files.view import View
 from tessel.worker.programs import Program
 from tessel.worker.storage import Inputs, Outputs
+from tessel.worker.variables import Variables
 
 #: By default a ticket has room for this many bytes of values, and these more for each second.
 _BYTES, _BYTES_A_SECOND, _MOST_BYTES = 4 * 2**20, 8 * 2**20, 2**30
@@ -33,6 +34,8 @@ class Residue:
     def __init__(self, carried: Carried, view: View) -> None:
         self._carried, self._view = carried, view
         self.entries = Entries(view, checksum)
+        self.variables = Variables()
+        self._touches: Touches | None = None
         self._start = Start(is_own=True)
         self._holders: set[str] = set()
         self._end: State = {}
@@ -60,6 +63,11 @@ class Residue:
         if not start.is_repeated:
             start.state = self.entries.before_task(None if start.is_own else start.state)
         self.entries.count(program.caches)
+        self.variables.before_task(start.variables)
+
+    def note_variables(self) -> None:
+        self._touches = self.variables.after_task()
+        self.is_busy |= self._touches is not None
 
     def after_task(self, program: Program) -> None:
         with self._view.table:
@@ -81,7 +89,7 @@ class Residue:
         self, call: Call, kind: Kind, seconds: float, report: TaskReport, outputs: Outputs
     ) -> None:
         start, unfit = self._start, self._carried.unfit
-        if self._holders:
+        if self._holders or self._touches:
             state = residue.held_by(start.state, self._holders)
             changes = {v: self._end.get(v, FRESH) for v in residue.differing(state, self._end)}
             room = start.most_bytes
@@ -105,13 +113,14 @@ class Residue:
                     made,
                     unfit,
                     self.entries.lookups,
+                    self._touches,
                 )
             )
         self.forget()
 
     def forget(self) -> None:
         self._start, self._holders, self._end, self._parts = Start(is_own=True), set(), {}, {}
-        self._carried.unfit = []
+        self._carried.unfit, self._touches = [], None
         self.is_busy = self.is_compared = False
 
     def _digests(
@@ -134,8 +143,11 @@ def _start_of(call: Call, body: Body, inputs: Inputs) -> Start | None:
         return residue.decode_start(inputs.read(body.starts[call.ticket]))
     if call.ticket in body.given.get(call.ticket, ()):  # It is done, and runs again.
         left = read_report(Uses.load(inputs.read(call.ticket))[1]).residue
-        if left and not (first := residue.decode_left(left)).start.is_own:
-            return Start(first.start.state, first.start.most_bytes)
+        if left:
+            first = residue.decode_left(left)
+            start, given = first.start, first.variables.given if first.variables else None
+            state = {} if start.is_own else start.state
+            return Start(state, start.most_bytes, is_own=start.is_own, variables=given)
     return None
 
 

@@ -2,15 +2,9 @@
 
 import ast
 
-from tessel.ambient.variables import SETTERS
 from tessel.script.ambient.names import Text
 
 _MAKES_FIGURE = {f"matplotlib.pyplot.{name}" for name in ("figure", "gcf", "subplots")}
-
-
-def variable_setters(text: Text, calls: list[ast.Call]) -> list[ast.Call]:
-    """Return the calls of the C library's own functions that set environment variables."""
-    return [call for call in calls if (n := text.called(call))[0] == "." and n[1:] in SETTERS]
 
 
 def reads_figure_numbers(text: Text, nodes: list[ast.AST]) -> bool:

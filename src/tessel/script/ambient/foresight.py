@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 from tessel.ambient import data, guest, libraries
 from tessel.script.ambient import continued
-from tessel.script.ambient.names import SPAWNS, Text, last, parameters, text_with
+from tessel.script.ambient.names import Text, last, parameters, text_with
 from tessel.script.gating import sources, syntax
 
 #: These change the tables that are known by name.
@@ -29,7 +29,6 @@ _IF_FATAL = {
     **dict.fromkeys(("warnings.simplefilter", "warnings.filterwarnings"), "'error'"),
 }
 _SETS_VARIABLE = re.compile(r"os\.(environ\.(update|setdefault|pop)|putenv|unsetenv)")
-_PER_PROCESS = re.compile(r"_NUM_THREADS|_VISIBLE_DEVICES")
 #: More that only change the process, and what else a task that only does so may call.
 _SETS_UP = re.compile(
     r".*\.(\w+Config|setLevel|addHandler|setFormatter)|warnings\.\w*filter\w*|os\.(chdir|nice)"
@@ -38,7 +37,6 @@ _SETS_UP = re.compile(
 _LIGHT = re.compile(r"(logging|os\.path|tessel)\..*|os\.(getcwd|getenv|environ\.get)|pathlib\.Path")
 _LIGHT_BUILTINS = {f".{name}" for name in vars(builtins)} - {".open", ".exec", ".eval"}
 _TELLING = {ast.Name, ast.Attribute, ast.Constant, ast.Call, ast.Expr, ast.Assign, ast.Delete}
-VARIABLES = "=variables"
 
 
 class Change(NamedTuple):
@@ -57,7 +55,7 @@ class Sight(NamedTuple):
     seeds: bool  #: Whether it may seed a global generator.
     times: bool  #: Whether it may set a timer, and leaves its signal to the script's handler.
     starts_log: bool  #: Whether it may empty a log that all its calls share, and leave it open.
-    exports: list[bool]  #: For each call of C's `setenv` or its like, whether its values vary.
+    sets_variables: bool  #: Whether it may set one in `os.environ`.
     counts_figures: bool  #: Whether it may look at the numbers of pyplot's figures.
 
 
@@ -118,7 +116,7 @@ def _foresee(text: Text, code: Any, handed: tuple[ast.AST, ...], loaded: object)
         any(name.endswith("random.seed") for name in names),
         "signal.signal" not in names and not names.isdisjoint(("signal.alarm", "signal.setitimer")),
         ".removeHandler" not in names and any(_empties_log(text, call) for call in calls),
-        [_varies(text, ast.Expr(call)) for call in continued.variable_setters(text, calls)],
+        any(_sets_variable(text, node) for node in nodes),
         continued.reads_figure_numbers(text, nodes),
     )
 
@@ -140,11 +138,6 @@ def _changes(text: Text, walked: list[tuple[ast.AST, bool]], gives_nothing: bool
             if not package or package in packages:
                 is_sure = gives_nothing or not watch.startswith(guest.SETTER)
                 changes.append(Change(watch, _varies(text, node), is_sure))
-        elif text.spawns and _sets_variable(text, node):
-            changes.append(Change(VARIABLES, _varies(text, node)))
-        elif text.spawns and SPAWNS.fullmatch(text.called(node)):
-            # The variables so far were for this program.
-            changes = [change for change in changes if change.watch != VARIABLES]
     return changes
 
 
@@ -206,10 +199,8 @@ def _is_setter(name: str) -> bool:
 def _sets_variable(text: Text, node: ast.AST) -> bool:
     match node:
         case ast.Assign([ast.Subscript(owner), *_]) | ast.Delete([ast.Subscript(owner)]):
-            is_set = text.name(owner) == "os.environ"
-        case _:
-            is_set = bool(_SETS_VARIABLE.fullmatch(text.called(node)))
-    return is_set and not _PER_PROCESS.search(ast.unparse(node))
+            return text.name(owner) == "os.environ"
+    return bool(_SETS_VARIABLE.fullmatch(text.called(node)))
 
 
 def _varies(text: Text, change: Any) -> bool:

@@ -20,7 +20,6 @@ from typing import Any
 
 from tessel.ambient import compiled, elf, variables
 from tessel.script.ambient.foresight import Sight, words_in
-from tessel.script.ambient.relays import library_files, may_export
 from tessel.script.engine import Engine
 from tessel.script.residue.heir import Heir
 from tessel.script.sites import Site
@@ -41,11 +40,14 @@ class Homebound:
         self._sight, self._heir = sight, heir
         self._count, self._held = 0, _libraries_in(site.function, sight.words)
         self._used: list[compiled.Library] = []
-        files = library_files(sight)
+        # A task may load a library that the script has not.
+        files = [word for word in sight.words if word.endswith(".so") and os.path.isfile(word)]
         self.always = next((f for f in files if self._sets_up(elf.read(f).exports)), None)
         self.always = self.always or heir.home_of(site)
         if sight.only_sets_up and not has_writes:
             self.always = _NO_LIBRARY
+        may_set = not self.always and _sets_variables(sight, files)
+        heir.variables.expect(site.number, sight.words if may_set else None)
         if sight.starts_log and site.function not in _logging:
             _logging.add(site.function)
             self.always = self.always or _ONCE
@@ -77,12 +79,7 @@ class Homebound:
                 " have each task set it up or seed it."
             )
         self._heir.catch_up(self._used, f"{self._site.file}:{self._site.line}")
-        before = variables.behind() if may_export(self._sight) else None
-        try:
-            return _engine().call(task, args, kwargs, caller)
-        finally:
-            if before is not None:
-                variables.take_on(variables.set_since(before))
+        return _engine().call(task, args, kwargs, caller)
 
     def _sets_up(self, functions: set[str]) -> bool:
         return sets_up(self._sight, self._site.file, functions, self._has_writes)
@@ -104,6 +101,16 @@ def has_no_input(sight: Sight, functions: set[str], has_writes: bool) -> bool:
     named = functions & sight.words
     bare = sight.bare - {"random"}  # Every generator in Python has that method.
     return bool(named) and named <= bare and not (has_writes or _setters(named))
+
+
+def _sets_variables(sight: Sight, files: list[str]) -> bool:
+    used = (each for each in compiled.loaded() if each.functions & sight.words)
+    return (
+        sight.sets_variables
+        or not variables.SETTERS.isdisjoint(sight.words)
+        or any(each.sets_variables for each in used)
+        or any(elf.read(file).imports & variables.SETTERS for file in files)
+    )
 
 
 def _libraries_in(function: object, words: Iterable[str]) -> set[str]:

@@ -9,7 +9,7 @@ from typing import Any
 
 from tessel.ambient import data, state
 from tessel.ambient.guest import SETTINGS
-from tessel.script.ambient.foresight import VARIABLES, Change
+from tessel.script.ambient.foresight import Change
 from tessel.script.printing.output import Output
 from tessel.script.sites import Site
 from tessel.values import codec, hooks
@@ -66,7 +66,6 @@ class Leftovers:
         tables = [
             *_OPTIONS,
             *("errors", data.NAME) * bool(watched),
-            *["variables"] * (VARIABLES in watched),
         ]
         if names := [f"{name} ({table})" for table, name in places if table in tables]:
             problem = f"a task leaves the setting {names[0]} changed, on only some calls. {_FIX}"

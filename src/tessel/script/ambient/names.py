@@ -12,7 +12,7 @@ from tessel.script.gating import loader, sources, syntax
 from tessel.values.modules import is_user_module
 
 Function = ast.FunctionDef | ast.Lambda
-SPAWNS = re.compile(r"subprocess\.[a-zP]\w+|os\.(system|popen|spawn\w+|posix_spawnp?)")
+
 _SCOPES = re.compile(r"(context|printoptions|errstate|set_options|catch_warnings|patch\.dict)$")
 _BINDINGS = {ast.FunctionDef, ast.ClassDef, ast.Import, ast.ImportFrom, ast.Assign}
 _VALUES = {ast.Lambda, ast.Name, ast.Attribute}
@@ -33,7 +33,6 @@ class Text:
         self.callees = set(map(self.name, called))
         #: What could reach a function as a value.
         self.passed: list[Any] = [n for n in self.nodes if type(n) in _VALUES and n not in called]
-        self.spawns = any(map(SPAWNS.fullmatch, self.callees))
 
     @functools.cached_property
     def _callbacks(self) -> list[ast.AST]:

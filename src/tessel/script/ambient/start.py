@@ -1,6 +1,7 @@
 """What must be watched from the script's first line. It leaves NumPy for the script to import."""
 
 from tessel.ambient import compiled, generators, limits, media, signals, variables  # noqa: F401  (They watch.)
+from tessel.intercept import variables as touches
 from tessel.script.ambient import recordings
 from tessel.script.printing.output import Output
 from tessel.values import properties
@@ -8,5 +9,7 @@ from tessel.values import properties
 
 def watch(output: Output) -> None:
     compiled.watch()
+    variables.follow()
+    touches.log.is_on = True
     properties.watch()
     recordings.watch(output)

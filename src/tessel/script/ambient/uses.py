@@ -1,8 +1,8 @@
 """Refuses a use of something that, line by line, another process would have changed first.
 
-Every process tells when it *sets* a place and what it *sees* there. A place is an environment
-variable, the working directory or a global random generator. Going through those events in program
-order gives the value that each reader should have seen.
+Every process tells when it *sets* a place and what it *sees* there. A place is the working
+directory or a global random generator. Going through those events in program order gives the value
+that each reader should have seen.
 """
 
 from tessel.ambient import generators, workdir
@@ -36,13 +36,8 @@ def _problem(place: str) -> str:
             "a task leaves the working directory changed, and the script or a later task depends on"
             " it. Use `with contextlib.chdir(...)` in the task, or change it in the script"
         )
-    if place.startswith(generators.PLACE):
-        return (
-            f"a task seeds the global generator of {place.removeprefix(generators.PLACE)}, and the"
-            " script or a later task then draws from it. Give each its own generator, such as"
-            " np.random.default_rng(seed), or seed it again before drawing"
-        )
     return (
-        f"a task leaves the environment variable {place} changed, and the script or a later task"
-        " reads it. Set it in the script, or pass its value as an argument"
+        f"a task seeds the global generator of {place.removeprefix(generators.PLACE)}, and the"
+        " script or a later task then draws from it. Give each its own generator, such as"
+        " np.random.default_rng(seed), or seed it again before drawing"
     )

@@ -10,5 +10,7 @@ habits  what trials have shown of each line
 starts  telling the master what calls are to start from
 objects which of the script's objects a call's copies stand for
 entries gives the script's own caches and cached properties that state, as it fills them
+environment keeps the variables that tasks have set, and says which calls have missed one
+variables gives the script those variables, as it reads them
 heir    gives the script's own process that state, before it uses a library
 """

@@ -11,8 +11,8 @@ from typing import Any
 
 from tessel.script.link import Link
 from tessel.script.printing.output import Output
-from tessel.script.residue.heir import users_line
 from tessel.script.residue.judge import Judge
+from tessel.script.residue.lines import users_line
 from tessel.script.threads import is_own_thread
 from tessel.values import caches, hooks
 from tessel.values.entries import Entry

@@ -23,6 +23,8 @@ from tessel.script.link import Link
 from tessel.script.printing.output import Output
 from tessel.script.residue import _tripwire
 from tessel.script.residue.judge import Judge, home_note
+from tessel.script.residue.lines import users_line
+from tessel.script.residue.variables import Variables
 from tessel.script.sites import Site
 from tessel.script.threads import is_own_thread
 from tessel.values import hooks, residue
@@ -61,7 +63,7 @@ class _Copy:
 class Heir:
     def __init__(self, link: Link, judge: Judge, output: Output) -> None:
         self._link, self._judge, self._output = link, judge, output
-        self.objects = judge.objects
+        self.objects, self.variables = judge.objects, Variables(link, judge, output)
         self._copies: dict[compiled.Library, _Copy] = {}
         self._offered = judge.changes
         self._words: dict[int, Set[str]] = {}  # By site.
@@ -105,6 +107,7 @@ class Heir:
     def catch_up(self, libraries: Iterable[compiled.Library], where: str) -> None:
         """The script is about to use these."""
         for copy in map(self._copy, libraries):
+            self.variables.before_library()
             if copy.awaited >= self._link.settled:
                 self._output.drain_past_failure()
             copy.may_have_changed, copy.spans = copy.can_tell, None
@@ -118,6 +121,7 @@ class Heir:
         return any(self._copy(library).reaches(array) for library in compiled.followed())
 
     def after_sync(self) -> None:
+        self.variables.after_sync()
         if self._judge.changes != self._offered and self._link.settled >= self._link.next_ticket:
             self._offered = self._judge.changes
             for library in compiled.LIBRARIES:
@@ -252,12 +256,3 @@ class _Assignment:
 
 def _is_carried(library: compiled.Library, variable: Variable) -> bool:
     return type(library) is compiled.Loaded and library.is_carried(variable.name)
-
-
-def users_line(frame: FrameType | None, stop: str = "\0") -> str:
-    """Return the user's innermost line, or "" if a module whose name starts so comes first."""
-    while frame is not None and not sources.is_users(frame.f_code.co_filename):
-        if str(frame.f_globals.get("__name__")).startswith(stop):
-            return ""
-        frame = frame.f_back
-    return f"{frame.f_code.co_filename}:{frame.f_lineno}" if frame else "a thread"

@@ -2,19 +2,21 @@
 
 import math
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tessel.script.link import JobStopped, Link
 from tessel.script.residue import habits
+from tessel.script.residue.environment import Environment, is_stale
 from tessel.script.residue.habits import Habits, Meeting
 from tessel.script.residue.objects import Named, Names
 from tessel.script.residue.recency import Recency
 from tessel.script.residue.starts import Starts
 from tessel.script.sites import Site, Sites
 from tessel.values import residue
-from tessel.values.residue import FRESH, Left, Lookups, Start, State, Value, Variable
+from tessel.values.report import read_report
+from tessel.values.residue import FRESH, Left, Lookups, Start, State, Touches, Value, Variable
 from tessel.wire.script import Distrust, Report, Suspect
 
 _NOTE = "residue."
@@ -84,8 +86,14 @@ class _Trial:
 
 
 class Judge:
-    def __init__(self, link: Link, sites: Sites, objects: Named) -> None:
-        self.objects = objects
+    def __init__(
+        self, link: Link, sites: Sites, objects: Named, later: Callable[[], list[Report]]
+    ) -> None:
+        """`later` returns the reports that wait behind the call whose turn it is."""
+        self.objects, self.environment, self._later = objects, Environment(), later
+        self._foreseen: set[int] = set()  # Tickets that run again with foreseen variables.
+        self._misjudged = Counter[int]()  # By site: how many of those were stale again.
+        self._revived = 0  # The last ticket that has crashed and got the true variables.
         self._link, self._sites, self.starts = link, sites, Starts(link, objects)
         #: As it is line by line, after the calls that have retired. Other threads copy it first.
         self.state: State = {}
@@ -113,8 +121,62 @@ class Judge:
 
     def accepts(self, report: Report, data: bytes) -> bool:
         """Take a call whose turn it is to retire. If it cannot, `starts` has it run again."""
-        left, site = residue.decode_left(data), self._sites.by_number[report.site]
-        names = self.objects.names_in(report.ticket)
+        left = residue.decode_left(data)
+        self.starts.variables = self.environment.catch_up(report.ticket)
+        if left.variables and is_stale(left.variables, self.starts.variables):
+            self._give_variables(report, left.variables)
+        elif left.holders:
+            self._take(report, left, len(data))
+        if self.starts.takes_back:
+            return False
+        if left.variables:
+            self._retire_variables(report, left.variables)
+        return True
+
+    def _give_variables(self, report: Report, touches: Touches) -> None:
+        """The later calls that seem stale run again too, or each would wait for the last."""
+        lefts = ((each, read_report(each.data).residue) for each in self._later())
+        found = ((each, residue.decode_left(data).variables) for each, data in lefts if data)
+        calls = [(report, touches), *((each, own) for each, own in found if own)]
+        self._misjudged[report.site] += report.ticket in self._foreseen
+        if self._misjudged[report.site] == _MOST_PRIMINGS:
+            self._misjudged[report.site] += 1
+            self.starts.take_back_later(report.site, in_order=True)
+            site = self._sites.by_number[report.site]
+            self._link.on_notice(
+                f"{site.name} ({site.file}:{site.line}) now runs in order, since it depends on"
+                " environment variables that earlier calls set. To avoid that, pass their values"
+            )
+        for (each, own), left in zip(calls, self.environment.foresee(calls), strict=True):
+            if each is report or (is_stale(own, left) and not self._is_in_order(each.site)):
+                self.starts.run_with(each, left)
+                self.starts.prime_with(each.site, left)
+                self._foreseen.add(each.ticket)
+        self._foreseen.remove(report.ticket)
+
+    def _is_in_order(self, site: int) -> bool:
+        return self._misjudged[site] > _MOST_PRIMINGS
+
+    def _retire_variables(self, report: Report, touches: Touches) -> None:
+        if (name := self.environment.retire(report, touches)) is not None:
+            raise self.missed_variable(report.site, name, "the script")
+        if report.ticket in self._foreseen and not self._is_in_order(report.site):
+            self._foreseen.remove(report.ticket)
+            self._misjudged[report.site] *= bool(touches.changes)
+        for site in filter(self._is_in_order, self._misjudged):
+            self.starts.prime_with(site, self.environment.catch_up(report.ticket))
+
+    def missed_variable(self, number: int, name: str, user: str) -> JobStopped:
+        self._link.note(home_note(site := self._sites.by_number[number]), b"the environment")
+        return JobStopped(
+            f"{user} has missed ${name}, which the task {site.name}, called at"
+            f" {site.file}:{site.line}, leaves set. Run the same command again, and that task will"
+            " run in the script, one call at a time. To run it in parallel, set the variable in"
+            " the script"
+        )
+
+    def _take(self, report: Report, left: Left, size: int) -> None:
+        names, site = self.objects.names_in(report.ticket), self._sites.by_number[report.site]
         left.start.state, left.changes = map(names.for_script, (left.start.state, left.changes))
         self.catch_up(report.ticket)
         for holder, lookups in left.lookups.items():
@@ -124,12 +186,12 @@ class Judge:
         if left.changes and report.site not in self._distrusted:  # It may get a trial at any time.
             self._distrusted.add(report.site)
             self._link.tell(Distrust(report.site))
-        self._suspect(report.site)
+        self.suspect(report.site)
         line = self._line(left.code, site)
         line.names = names
         run = _Run(report, left, [self._samples, line.primer.state])
         self._attempts = report.ticket, 1 + self._attempts[1] * (self._attempts[0] == report.ticket)
-        self._stored += len(data)
+        self._stored += size
         if left.unfit or self._attempts[1] > _MOST_ATTEMPTS:
             raise self.refusal([site], (left.unfit or left.holders)[0])
         for holder in left.ran:
@@ -142,14 +204,14 @@ class Judge:
             self._compare(line, trial, run)
         else:
             self._compare_again(line, trial, run)
-        return not self.starts.takes_back
 
     def expect(self, site: int) -> None:
         """Come before each call that seems to use a compiled library."""
         self._last_calls[site] = self._link.next_ticket
-        self._suspect(site)
+        self.suspect(site)
 
-    def _suspect(self, site: int) -> None:
+    def suspect(self, site: int) -> None:
+        """A crash of this site's calls may be for want of residue."""
         if site not in self._suspects:
             self._suspects.add(site)
             self._link.tell(Suspect(site))
@@ -162,8 +224,13 @@ class Judge:
         self.catch_up(report.ticket)
         state = {v: value for v, value in self.state.items() if v.kind == v}
         is_own_doing = report.crash.startswith(_OWN_DOING) and report.floor >= 0
+        self.starts.variables = left = self.environment.catch_up(report.ticket)
         if not (state and is_own_doing and report.site in self._suspects - self._served):
-            return True
+            is_withheld = report.site in self._suspects and report.floor >= 0
+            if self.environment.first_left and is_withheld and self._revived != report.ticket:
+                self._revived = report.ticket
+                self.starts.run_with(report, left)
+            return not self.starts.takes_back
         self._served.add(report.site)
         if not (_can_travel(state) and _is_known(state)):
             self._link.on_notice(

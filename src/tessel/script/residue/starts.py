@@ -1,14 +1,16 @@
 """Telling the master what calls are to start from."""
 
+from msgspec.structs import replace
+
 from tessel.script.link import Link
 from tessel.script.residue.objects import Named, Names
 from tessel.values import residue
-from tessel.values.residue import Start
+from tessel.values.residue import Settings, Start
 from tessel.wire.script import Redo, Report, Retired
 
 
 def _translated(start: Start, names: Names) -> Start:
-    return Start(names.for_worker(start.state), start.most_bytes, start.is_repeated)
+    return replace(start, state=names.for_worker(start.state))
 
 
 class Starts:
@@ -16,21 +18,38 @@ class Starts:
 
     def __init__(self, link: Link, objects: Named) -> None:
         self._link, self._objects = link, objects
-        self._primes: dict[int, Start] = {}  # By site.
-        self._again: tuple[int, Start] | None = None
+        self._primers: dict[int, Start] = {}  # By site.
+        self._unsent: set[int] = set()  # Of those sites.
+        self._again: dict[int, Start] = {}  # By ticket.
+        self.variables: Settings = {}  #: What the call whose turn it is has to find.
         self._stale: list[int] = []
         self._ordered: list[int] = []
 
     @property
     def takes_back(self) -> bool:
-        return self._again is not None
+        return bool(self._again)
 
     def run_again(self, report: Report, start: Start) -> None:
-        self._again = report.ticket, _translated(start, self._objects.names_in(report.ticket))
+        if start.variables is None:
+            start = replace(start, variables=self.variables)
+        self._again[report.ticket] = _translated(start, self._objects.names_in(report.ticket))
+
+    def run_with(self, report: Report, variables: Settings) -> None:
+        """Have a call run again as its line's do, but for its variables."""
+        self._again[report.ticket] = replace(self._primer(report.site), variables=variables)
 
     def prime(self, site: int, start: Start, names: Names) -> None:
         """This is for the calls that are not yet sent."""
-        self._primes[site] = _translated(start, names)
+        start = replace(start, variables=self._primer(site).variables)
+        self._primers[site] = _translated(start, names)
+        self._unsent.add(site)
+
+    def prime_with(self, site: int, variables: Settings) -> None:
+        self._primers[site] = replace(self._primer(site), variables=variables)
+        self._unsent.add(site)
+
+    def _primer(self, site: int) -> Start:
+        return self._primers.get(site) or Start(is_own=True)
 
     def take_back_later(self, site: int, *, in_order: bool) -> None:
         """The site's calls that follow the one that runs again do so too."""
@@ -38,9 +57,9 @@ class Starts:
         self._ordered += [site] * in_order
 
     def send_redo(self) -> None:
-        assert self._again is not None
-        (ticket, start), self._again = self._again, None
-        redo = Redo(0, {}, {}, [], self._ordered, {ticket: self._put(start)}, self._stale)
+        again, self._again = self._again, {}
+        starts = {ticket: self._put(start) for ticket, start in again.items()}
+        redo = Redo(0, {}, {}, [], self._ordered, starts, self._stale)
         self._stale, self._ordered, redo.primers = [], [], self._take_primers()
         self._link.redo(redo)
         self._drop([*redo.starts.values(), *redo.primers.values()])
@@ -50,8 +69,8 @@ class Starts:
         self._drop([*primers.values()])
 
     def _take_primers(self) -> dict[int, int]:
-        primes, self._primes = self._primes, {}
-        return {site: self._put(start) for site, start in primes.items()}
+        sites, self._unsent = self._unsent, set()
+        return {site: self._put(self._primers[site]) for site in sites}
 
     def _drop(self, blobs: list[int]) -> None:
         for blob in blobs:

@@ -1,0 +1,89 @@
+/* Which environment variables a process reads and sets. `tessel.intercept.variables` drives it. */
+#include "view.h"
+
+#include "variables.h"
+
+#include <locale.h>
+#include <pthread.h>
+#include <sys/auxv.h>
+#include <time.h>
+
+enum { MOST_TOUCHES = 8192, TOUCH_BYTES = 256 };
+
+/* A touch is a letter and a name, or the letter alone for all names. Only the first counts. */
+struct {
+    uint32_t is_on, count, changes;
+    char touches[MOST_TOUCHES][TOUCH_BYTES];
+} tessel_variables;
+
+void tessel_variables_note(int letter, const char *name) {
+    if (!tessel_variables.is_on || !name)
+        return;
+    char touch[TOUCH_BYTES] = {letter};
+    size_t size = strcspn(name, "=");
+    memcpy(touch + 1, name, size < TOUCH_BYTES - 1 ? size : 0);
+    for (uint32_t at = 0; at < tessel_variables.count && at < MOST_TOUCHES; at++)
+        if (!strcmp(touch, tessel_variables.touches[at]))
+            return;
+    uint32_t at = __atomic_fetch_add(&tessel_variables.count, 1, __ATOMIC_RELAXED);
+    if (at < MOST_TOUCHES)
+        memcpy(tessel_variables.touches[at], touch, TOUCH_BYTES);
+}
+
+static void note_read(const char *name) { tessel_variables_note('r', name); }
+
+static int note_change(const char *name, int result) {
+    tessel_variables_note('w', result ? NULL : name);
+    tessel_variables.changes += tessel_variables.is_on;
+    return result;
+}
+
+void note_environment(char *const *environment) { note_read(environment == environ ? "" : NULL); }
+
+/* An allocator may ask before anything can be looked up. */
+char *getenv(const char *name) {
+    size_t size = strlen(name);
+    note_read(size ? name : NULL);
+    for (char **each = environ; size && each && *each; each++)
+        if (!strncmp(*each, name, size) && (*each)[size] == '=')
+            return *each + size + 1;
+    return NULL;
+}
+
+char *secure_getenv(const char *name) { return getauxval(AT_SECURE) ? NULL : getenv(name); }
+
+int setenv(const char *name, const char *value, int replaces) {
+    note_read(replaces ? NULL : name);
+    if (!replaces && name && getenv(name))
+        return 0;
+    return note_change(name, NEXT(setenv)(name, value, replaces));
+}
+
+int putenv(char *setting) { return note_change(setting, NEXT(putenv)(setting)); }
+int unsetenv(const char *name) { return note_change(name, NEXT(unsetenv)(name)); }
+int clearenv(void) { return note_change("", NEXT(clearenv)()); }
+
+/* The C library's own reads pass no hook. */
+char *setlocale(int category, const char *name) {
+    note_read(name && !*name ? "" : NULL);
+    return NEXT(setlocale)(category, name);
+}
+
+#define IN_TIME_ZONE(name, ...) (note_read("TZ"), NEXT(name)(__VA_ARGS__))
+void tzset(void) { IN_TIME_ZONE(tzset); }
+time_t mktime(struct tm *parts) { return IN_TIME_ZONE(mktime, parts); }
+char *ctime(const time_t *time) { return IN_TIME_ZONE(ctime, time); }
+struct tm *localtime(const time_t *time) { return IN_TIME_ZONE(localtime, time); }
+struct tm *localtime_r(const time_t *time, struct tm *parts) {
+    return IN_TIME_ZONE(localtime_r, time, parts);
+}
+
+/* What a forked child reads is lost with it. */
+static void before_fork(void) {
+    note_read("");
+    tessel_variables_note('R', "");
+}
+
+__attribute__((constructor)) static void follow_forks(void) {
+    pthread_atfork(before_fork, NULL, NULL);
+}

@@ -1,0 +1,67 @@
+"""What a task reads and sets of the environment; see `script.residue.environment`."""
+
+from tessel.ambient import variables
+from tessel.intercept import variables as touches
+from tessel.intercept.variables import COMPILED, PYTHONS
+from tessel.values import hooks
+from tessel.values.residue import Settings, Touches
+
+
+class Variables:
+    """The log of touches is on only while a task runs."""
+
+    def __init__(self) -> None:
+        self._scripts: Settings = {}  # Both environments, as the script has them.
+        self._lent: Settings = {}  # What the script last knew tasks to have left.
+        #: What the next task finds in place of the script's own. If any, it needs `before_task`.
+        self.given: Settings = {}
+        self._has_met_setter = False
+        variables.follow()
+
+    def enter(self, lent: Settings) -> None:
+        """The worker has taken on a state of the script's."""
+        self._scripts = variables.both()
+        self.given = self._lent = lent
+
+    def before_task(self, start: Settings | None) -> None:
+        self.given = self._lent if start is None else start
+        variables.put(self.given)
+
+    def after_task(self) -> Touches | None:
+        """Undo what the task has set. Return its touches, if its results are to be withheld."""
+        found, self.given = Touches(self.given), self._lent
+        written = self._read_log(found)
+        now = variables.both() if written else {}
+        for key in sorted(written):
+            if now.get(key) != self._scripts.get(key):
+                found.changes[key] = now.get(key)
+            elif key in found.given or not found.has_read(key):
+                found.restored.append(key)
+        found.defaults = sorted(variables.defaults)
+        variables.defaults.clear()
+        variables.put({key: self._scripts.get(key) for key in (*found.given, *found.changes)})
+        self._has_met_setter |= bool(found.changes)
+        is_doubted = self._has_met_setter or variables.is_watched(variables.SET_BY_TASKS)
+        if not (found.reads or found.listed or found.changes or found.restored):
+            return None
+        if is_doubted or found.given or found.restored:
+            return found
+        hooks.tell("variables", found.reads, found.listed)
+        return None
+
+    def _read_log(self, found: Touches) -> set[str]:
+        """Fill in the reads, and return the keys that were set."""
+        written: set[str] = set()
+        for sets, key in touches.take():
+            if sets and key[1:]:
+                written.add(key)
+            elif sets:
+                keys = self._scripts | found.given | variables.both()
+                written.update(each for each in keys if each[0] == key)
+            if not key[1:]:
+                own = (each for each in written if each[0] == key and not sets)
+                found.listed.setdefault(key, sorted(own))
+            elif key not in written and key[0] not in found.listed:
+                found.reads.append(key)
+        private = {key for key in written if key[0] == COMPILED and variables.is_private(key[1:])}
+        return written - {key for key in private if PYTHONS + key[1:] not in written}
