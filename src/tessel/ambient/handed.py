@@ -1,4 +1,4 @@
-"""State that the script hands to single calls, which go on from it; see `script.ambient.relays`.
+"""State that the script hands to single calls, which go on from it; see `script.ambient.figures`.
 
 It is a dict with some of these keys.
 """

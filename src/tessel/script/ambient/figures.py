@@ -5,14 +5,22 @@ A token names a figure, and is empty for none. A cleared figure is as good as a 
 new one is saved with another *form*, such as its size.
 """
 
+import ast
 import itertools
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
+from tessel.ambient import figures, handed
+from tessel.script.ambient.names import Text
 from tessel.script.printing.output import Output
+from tessel.script.sites import Site
 from tessel.values.errors import TaskMisuse
 
+Submit = Callable[[tuple[Any, ...], dict[str, Any]], tuple[int, Any, bool]]
 _NEWEST = 256
+_PLOTTING = {"figure", "subplots", "gcf", "plot", "savefig"}
+_MAKES_FIGURE = {f"matplotlib.pyplot.{name}" for name in ("figure", "gcf", "subplots")}
 _PROBLEM = (
     "pyplot's current figure passes between a task and the script or another task, and each has its"
     " own. Make, save and close a figure in one place, with plt.subplots() and plt.close(), or"
@@ -144,3 +152,61 @@ class Figures:
     def _close(self, token: str) -> None:
         if (figure := self._open.pop(token, None)) and self._named.get(figure.name) == token:
             del self._named[figure.name]
+
+
+class Numbering:
+    """Hands calls that look at the numbers of figures those that would be open line by line."""
+
+    def __init__(
+        self, output: Output, open_figures: Figures, next_ticket: Callable[[], int]
+    ) -> None:
+        self._output, self._figures, self._next_ticket = output, open_figures, next_ticket
+        self._counted: object = None  # What held when the figures were last counted.
+        self._numbers: list[int] = []
+        self._may_be_open = False  # Whether any task seems to leave figures.
+
+    def way(self, submit: Submit, site: Site, words: set[str], counts: bool) -> Submit:
+        """Return the function that submits a site's calls."""
+        self._may_be_open |= bool(words & _PLOTTING) and "close" not in words
+        if not counts:
+            return submit
+
+        def relay(args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[int, Any, bool]:
+            numbers = self._count_figures(site, words)
+            with handed.handing({handed.FIGURES: numbers} if numbers else {}):
+                submitted = submit(args, kwargs)
+            self._counted = site, self._next_ticket(), [*figures.managers]
+            return submitted
+
+        return relay
+
+    def _count_figures(self, site: Site, words: set[str]) -> list[int]:
+        """Calls in a row, of a task that closes its figures, all find the same."""
+        figures.watch()
+        if not (figures.managers or self._may_be_open):
+            return []
+        is_same = self._counted == (site, self._next_ticket(), [*figures.managers])
+        if not (is_same and "close" in words):
+            self._output.drain_past_failure()
+            self._numbers = self._figures.numbers()
+        return self._numbers
+
+
+def reads_figure_numbers(text: Text, nodes: list[ast.AST]) -> bool:
+    """A number that only serves to name its figure again can be any."""
+    calls = {node: text.called(node) for node in nodes if isinstance(node, ast.Call)}
+    made = {call for call, name in calls.items() if name in _MAKES_FIGURE}
+    if not made:
+        return False
+    assignments = (node for node in nodes if isinstance(node, ast.Assign) and node.value in made)
+    targets = (getattr(each, "elts", [each])[0] for node in assignments for each in node.targets)
+    own = {ast.unparse(each) for each in (*targets, *made)}
+    naming = {f"matplotlib.pyplot.{name}" for name in ("close", "figure", "fignum_exists")}
+    names = {each for call, name in calls.items() if name in naming for each in call.args}
+    return any(
+        isinstance(node, ast.Attribute)
+        and node.attr == "number"
+        and node not in names
+        and ast.unparse(node.value) in own
+        for node in nodes
+    )

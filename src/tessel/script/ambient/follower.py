@@ -8,12 +8,11 @@ from typing import Any
 
 from tessel.ambient import signals
 from tessel.ambient.generators import GENERATORS, untouched
-from tessel.script.ambient.figures import Figures
+from tessel.script.ambient.figures import Figures, Numbering, Submit
 from tessel.script.ambient.fills import Fills
 from tessel.script.ambient.foresight import foresee, is_any_setter_in
 from tessel.script.ambient.homebound import Homebound
 from tessel.script.ambient.leftovers import Leftovers
-from tessel.script.ambient.relays import Relays, Submit
 from tessel.script.ambient.uses import Uses
 from tessel.script.modes import Mode, Shape
 from tessel.script.printing.logs import Logs
@@ -28,7 +27,7 @@ class Follower:
         self, output: Output, sites: Sites, heir: Heir, next_ticket: Callable[[], int]
     ) -> None:
         self._output, self._sites, self._heir = output, sites, heir
-        self._relays = Relays(output, Figures(output), next_ticket)
+        self._numbering = Numbering(output, Figures(output), next_ticket)
         Fills(output, heir.objects)
         Logs(output)
         self._leftovers = Leftovers(output)
@@ -57,7 +56,8 @@ class Follower:
 
     def way(self, submit: Submit, site: Site) -> Submit:
         """Return the function that submits a site's calls with the state that they go on from."""
-        return self._relays.way(submit, site, foresee(site.function, site.file, site.line))
+        sight = foresee(site.function, site.file, site.line)
+        return self._numbering.way(submit, site, sight.words, sight.counts_figures)
 
     def run_exit_handlers(self) -> None:
         """Do as Python would at the script's end, with those that tasks have registered."""

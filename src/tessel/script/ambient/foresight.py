@@ -12,7 +12,7 @@ import sys
 from typing import Any, NamedTuple
 
 from tessel.ambient import data, guest, libraries
-from tessel.script.ambient import continued
+from tessel.script.ambient.figures import reads_figure_numbers
 from tessel.script.ambient.names import Text, last, parameters, text_with
 from tessel.script.gating import sources, syntax
 
@@ -117,7 +117,7 @@ def _foresee(text: Text, code: Any, handed: tuple[ast.AST, ...], loaded: object)
         "signal.signal" not in names and not names.isdisjoint(("signal.alarm", "signal.setitimer")),
         ".removeHandler" not in names and any(_empties_log(text, call) for call in calls),
         any(_sets_variable(text, node) for node in nodes),
-        continued.reads_figure_numbers(text, nodes),
+        reads_figure_numbers(text, nodes),
     )
 
 
