@@ -1,7 +1,7 @@
-"""What tasks leave in the process: variables, the directory, and state in compiled libraries.
+"""What tasks leave in the process: the directory, and state in compiled libraries.
 
 Nothing shows whether compiled code or a program depends on that, so calls are tried both with and
-without it: a line's first ones for variables, and all of them for libraries. A normal run tries
+without it: a line's first ones for the directory, and all of them for libraries. A normal run tries
 only some (see `script.residue`).
 """
 
@@ -13,40 +13,31 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
 from types import FrameType
-from typing import Any
 
-from tessel.ambient import compiled, variables
+from tessel.ambient import compiled
 from tessel.ambient.state import EVERYTHING
-from tessel.ambient.variables import differences
 from tessel.script.ambient import foresight
 from tessel.script.ambient.homebound import has_no_input, sets_up
 from tessel.script.checking import trials
 from tessel.script.checking.findings import Findings
-from tessel.script.files import hooks
 from tessel.script.tasks import Task
 from tessel.values import caches
 from tessel.values.modules import is_user_file
 
 _TRIALS_A_LINE = 2
 _FIX = "Have each task set up all that it needs, or do that in the script"
-_DIRECTORY = "=directory"  # No variable can have this name.
 _ELSEWHERE = ("warnings", "data", "variables")  # Tables that other rules cover.
-
-
-def _read() -> dict[str, str]:
-    return variables.read() | {_DIRECTORY: os.getcwd()}
 
 
 class Residue:
     def __init__(self, findings: Findings) -> None:
         self._findings = findings
-        self._left: dict[str, tuple[str | None, str | None]] = {}  # The script's, and a task's.
+        self._left: tuple[str, str] | None = None  # The script's directory, and a task's.
         self._libraries: dict[compiled.Library, int] = {}  # With a checksum of what tasks left.
         self._scripts: set[compiled.Library] = set()  # Calls that use these run in the script.
         self._trials: Counter[tuple[str, int]] = Counter()
         self._known: set[tuple[str, int]] = set()  # Lines that have been found to depend on it.
         compiled.watch()
-        hooks.listen(dict.fromkeys(("subprocess.Popen", "os.system"), self._on_program))
 
     def try_call(
         self, task: Task, caller: FrameType, call: Callable[[], object], paths: list[str]
@@ -75,7 +66,7 @@ class Residue:
     def watching(self, task: Task, caller: FrameType, has_writes: bool) -> Iterator[None]:
         file = caller.f_code.co_filename
         sight = foresight.foresee(task.function, file, caller.f_lineno)
-        before, settings, modules = _read(), EVERYTHING.capture(), len(sys.modules)
+        before, settings, modules = os.getcwd(), EVERYTHING.capture(), len(sys.modules)
         yield
         for library in compiled.LIBRARIES:
             functions, state = library.functions, library.checksum()
@@ -86,8 +77,7 @@ class Residue:
                 self._libraries[library] = state
         if sight.changes or sight.only_sets_up:
             return  # On a cluster too, the script gets what it leaves.
-        for name, value in differences(before, _read()).items():
-            self._left[name] = self._left.get(name, (before.get(name),))[0], value
+        self._left = self._left[0] if self._left else before, os.getcwd()
         # What a library does as it is imported, it does in each worker too.
         left = EVERYTHING.diff(settings) if len(sys.modules) == modules else []
         if changed := [f"{key} ({table})" for table, key, _ in left if table not in _ELSEWHERE]:
@@ -97,27 +87,20 @@ class Residue:
             )
 
     def _drop_overridden(self) -> None:
-        now = _read()
-        self._left = {
-            name: (old, new)
-            for name, (old, new) in self._left.items()
-            if now.get(name) == new != old
-        }
+        if self._left and not self._left[0] != self._left[1] == os.getcwd():
+            self._left = None
         for library in compiled.LIBRARIES:
             if library in self._scripts or library.checksum() != self._libraries.get(library, 0):
                 self._scripts.add(library)
                 self._libraries.pop(library, None)
 
     def _describe(self) -> str:
-        names = ["the directory" if name == _DIRECTORY else f"${name}" for name in self._left]
+        names = ["the directory"] * bool(self._left)
         return " or ".join(names + [f"the state in {each.name}" for each in self._libraries])
 
     def _undo(self) -> None:
-        for name, (old, _) in self._left.items():
-            if name == _DIRECTORY and old:
-                os.chdir(old)
-            else:
-                EVERYTHING.apply([("variables", name, old)])
+        if self._left:
+            os.chdir(self._left[0])
         for library in self._libraries:
             for change in list(library.changes()):
                 ctypes.memmove(change.address, change.old, len(change.old))
@@ -129,12 +112,3 @@ class Residue:
             )
             if code and is_user_file(code.co_filename):
                 item.cache_clear()
-
-    def _on_program(self, _: tuple[Any, ...]) -> None:
-        if self._findings.caller is None:
-            self._drop_overridden()
-            if names := [f"${name}" for name in self._left if name != _DIRECTORY]:
-                self._findings.note(
-                    f"in a normal run, this program does not get the {' or '.join(names)} that a"
-                    " task left"
-                )
