@@ -159,3 +159,14 @@ def test_ssh_is_refused_unless_it_carries_the_file(cluster, programs, tmp_path):
     for at, (command, printed) in enumerate((commands | {copy: "0 0 0\n"}).items()):
         assert run(cluster, programs, tmp_path / str(at), "ReadFile", command).stdout == printed
     assert (tmp_path / "copy1").read_text() == "1"
+
+
+@pytest.mark.parametrize("command", ["@apptainer r", "@srun r other"])
+def test_undeclared_file_that_the_script_reuses_is_refused(command, cluster, programs, tmp_path):
+    assert "overwrote" in run(cluster, programs, tmp_path, "str", command).stderr
+
+
+def test_the_scripts_growing_log_is_no_reason_to_refuse(cluster, programs, tmp_path):
+    before = 'with open("log", "a") as log: print(m, file=log)'
+    outcome = run(cluster, programs, tmp_path, "str", "@srun r", before)
+    assert outcome.stdout == "old old old\n" and "cannot follow" in outcome.stderr

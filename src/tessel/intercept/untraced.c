@@ -190,8 +190,10 @@ static void compare_entry(const char *name, unsigned flags, void *context) {
 }
 
 static bool may_go_on(Sight *sight) {
-    if (is_viewing())
+    if (is_viewing()) {
+        tell(sight, "started", "", NULL);
         each_flagged(compare_entry, sight);
+    }
     return !sight->is_refused;
 }
 

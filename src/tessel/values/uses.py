@@ -61,6 +61,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     is_kept: bool = False  #: A library read it, and will not again; see `worker.files.read_once`.
     is_of_import: bool = False  #: The same, before the node's workers began.
     time_ns: int | None = None  #: The file's, if the task may have read that.
+    program: str = ""  #: If this only says that the task ran one that could not be followed.
 
     @property
     def is_listing(self) -> bool:

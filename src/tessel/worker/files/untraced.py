@@ -8,6 +8,8 @@ import os
 from contextlib import suppress
 from stat import S_ISLNK
 
+from tessel.values.sights import FOLDER
+from tessel.values.uses import Read
 from tessel.worker.files.layout import FileFault
 from tessel.worker.files.table import Found, Table
 
@@ -17,7 +19,7 @@ def find_fault(table: Table, root: str) -> FileFault | None:
     for note, entry in table.entries():
         if not note.startswith("/") and note.count("\n") >= 2:
             role, program, path = note.split("\n", 2)
-            if role == "output" and _is_made(root + path):
+            if role == "started" or (role == "output" and _is_made(root + path)):
                 continue
             if role == "input" and entry.found and _is_on_disk(path, root + path, entry.found):
                 continue
@@ -27,6 +29,12 @@ def find_fault(table: Table, root: str) -> FileFault | None:
                 " all of its files. In place of srun or ssh, start it directly or use mpirun"
             )
     return None
+
+
+def unseen_reads(table: Table) -> list[Read]:
+    """Return one for each such program, which stands for all that it may have read undeclared."""
+    names = (note.split("\n")[1] for note, _ in table.entries() if note.startswith("started\n"))
+    return [Read(b"", FOLDER, program=name) for name in names]
 
 
 def _is_made(private: str) -> bool:

@@ -46,6 +46,7 @@ class Cause(Enum):
     HELD = auto()  #: It tried a lock, and did not find the script's own as they were.
     SIZE = auto()  #: It added to the file, and asked for a size that earlier tasks have changed.
     IMPORT = auto()  #: A library found something else as its node imported it.
+    UNSEEN = auto()  #: It ran a program whose reads are not known.
     LOCK = auto()  #: It took this lock, and was not the oldest task.
 
 

@@ -41,6 +41,10 @@ _IMPORTED = (
     " through tessel.untracked if any content will do",
     "it has changed since an earlier run. Put it back, or add --fresh to run all tasks again",
 )
+_UNFOLLOWED = (
+    "runs `{}`, which Tessel cannot follow. It must use earlier tasks' files, and the task's own,"
+    " only by the paths that it is handed"
+)
 _REASONS = {
     Cause.TASK: "which an earlier task writes. To avoid that, declare it in both tasks",
     Cause.SCRIPT: "which the script changed after the call. To avoid that, make it a ReadFile",
@@ -101,6 +105,18 @@ class Gifts:
         first = self._kept.setdefault(read.path, read.sight)
         if first != read.sight and not (first.digest and first.digest == read.sight.digest):
             raise self._read_once(report, read.path, _CHANGED)
+
+    def note_unfollowed(self, report: Report, program: str) -> None:
+        """Such a program reads the disk, and can be given nothing."""
+        site = self._sites.by_number[report.site]
+        for path, line in self._past.rewritten_since(report.ticket):
+            raise JobStopped(
+                f"Tessel cannot follow `{program}`, in the task {site.name}, called at {site.file}:"
+                f"{site.line}. It may read {shown(path)}, which the script overwrote at {line}"
+                " before that task had ended. Give each call a file of its own, or pass the path"
+                " through tessel.untracked if the program does not read it"
+            )
+        self._tell(report, Cause.UNSEEN, _UNFOLLOWED.format(program))
 
     def forget_before(self, ticket: int) -> None:
         self._needs = {each: needs for each, needs in self._needs.items() if each >= ticket}

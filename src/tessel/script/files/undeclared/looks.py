@@ -323,6 +323,10 @@ class Looks:
                 with self._disk.lock:
                     is_sure = how is not How.PASS
                     self._past.before_change(path, look.line, is_sure=is_sure, follows=follows)
+                    is_own = status and status.st_mtime_ns >= self._disk.run.began_ns - _TICK_NS
+                    is_declared = self._snapshots.known.keys() & {path, *parents(path)}
+                    if how is How.WRITE and is_own and not is_declared:
+                        self._past.reused.add(path)
             return
         looks = self._looks[how]
         if look.patterns and (earlier := looks.get(path)) and earlier.ticket > self._link.settled:

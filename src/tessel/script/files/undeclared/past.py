@@ -7,9 +7,10 @@ run ahead, so whatever it is about to change while tasks are unsettled is noted 
 import sys
 import time
 from collections import OrderedDict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import takewhile
+from os import pread
 from stat import S_ISDIR
 from typing import NamedTuple
 
@@ -26,6 +27,7 @@ from tessel.script.link import Link
 from tessel.values import sights, tree
 from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
 from tessel.values.tree import Tree
+from tessel.wire import reading
 from tessel.wire.script import TOO_LARGE
 
 _MAX_CHANGES, _MAX_KEPT_BYTES = 200_000, 64 * 2**20
@@ -78,6 +80,7 @@ class Past:
         self._watched: dict[str, tuple[sights.Identity | None, str]] = {}
         self.asked_for: set[str] = set()  #: Those of them that a task has used.
         self._has_noted_start = False
+        self.reused: set[str] = set()  #: Undeclared files that this run wrote, and then overwrote.
         self.fetches = 0  #: Of declared versions.
         # Paths that were pending, and folders above them: the next ticket when that ended.
         self._were_pending: OrderedDict[str, int] = OrderedDict()
@@ -181,6 +184,17 @@ class Past:
             self.asked_for.add(path)
             changes += filter(None, [self._unannounced(path, self._link.next_ticket)])
         return changes
+
+    def rewritten_since(self, ticket: int) -> Iterator[tuple[str, str]]:
+        """Yield the `reused` files that have not only grown since a call, and by which lines."""
+        for path in sorted(self.reused):
+            for change in self.later(path, ticket)[:1]:
+                old, now = change.old, self.now(path).sight
+                if old.sight.shape is now.shape is Shape.FILE and old.sight != now:
+                    item = old.content and old.content.item("")
+                    with reading.opened(path) as file:
+                        if not item or pread(file, old.sight.size, 0) != bytes(item[1]):
+                            yield path, change.line
 
     def may_have_moved(self, path: str, ticket: int) -> bool:
         """Whether a declared write may have changed the disk at a path since a task was called."""
@@ -396,6 +410,7 @@ class Past:
             while changes and changes[0].ticket <= settled:
                 changes.popleft()
             if not changes and self._changes.pop(path, None) is not None:
+                self.reused.discard(path)
                 (siblings := self._changed_in[folder := path.rpartition("/")[0]]).remove(path)
                 if not siblings:
                     del self._changed_in[folder]

@@ -235,6 +235,8 @@ class Retirer:
             for read in task.uses.reads:
                 if read.is_kept:
                     self._gifts.note_kept(task.report, read)
+                elif read.program:
+                    self._gifts.note_unfollowed(task.report, read.program)
             residue = read_report(task.report.data).residue
             if residue and not self.judge.accepts(task.report, residue):
                 return count, []
