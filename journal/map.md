@@ -11,8 +11,8 @@ as a list comprehension, since SciPy's wrapper stands between that and the task.
   maps a plain function for its effects, as with a process pool. So it gives futures only where a list
   comprehension would: `f` is a task, and no `try` or library is on the stack.
 - **The first failure.** Line by line the later calls are never made. If the script catches it, their
-  failures would end the run later, and their output would show. Both are dropped. What they write to
-  files and objects is not taken back: that would need the previous version of everything written.
+  failures would end the run later, and their output would show. Both are dropped, and so are their
+  undeclared files, as they retire. Calls that declare a write wait under a handler instead.
 - **Libraries' wrappers** are copied for each call. SciPy's count their calls in an attribute, which
   is a change to a read argument, and they are written for process pools, which forget it too. The
   user's own callables are not copied, so a lost count is an error. A task found inside a wrapper

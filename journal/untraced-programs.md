@@ -22,5 +22,26 @@ name still finds the disk's. Each path that a call only reads takes one more mar
 one way that the manual called right did not work for a program with arguments.
 
 **A wrong guess** was that hooks on `mount` and `chroot` cover runtimes that do load the library. Under `unshare -r`, children
-cannot open the worker's table, and silently had no view: `2, 2, 2`. So a process now checks at each `exec` that its child can join. `srun` and `sbatch` are checked as they start. `ssh` is not,
-since tasks use it for much else. No real container runtime was tried.
+cannot open the worker's table, and silently had no view: `2, 2, 2`. So a process now checks at each `exec` that its child can join. `srun` and `sbatch` are checked as they start. No real container runtime was tried.
+
+## Second pass
+
+- **`ssh`** is now checked like `srun`, unless it only carries `scp`, `sftp`, `rsync` or `git`, which have the view. So `ssh host mkdir` in a task with a pending input is
+  refused, though it was right. This is still a list of names. Knowing SSH by its greeting on the socket would miss every client of a `ControlMaster`.
+  Taking any connection for a remote program would refuse downloads and `mpirun`. Only `ssh` was tried against a real server; the other schedulers' commands were not.
+- **A copy** of an input, in what the program is handed, now counts as the input. That lets the temporary-folder recipe through again.
+- **Undeclared reads** are not seen at all. The common way to go wrong is a namelist that the script rewrites for each member. So such a call is refused if the script has
+  overwritten, before the call retired, an undeclared file that this run had written. A file that only grew is let off. A rewritten progress file is refused in vain.
+
+## The limit
+
+Take `container_also_opens_by_name`, and its twin, whose program opens its argument. The scripts, arguments, variables and descriptors are the same. The programs cannot be
+traced or given a namespace, so their system calls are not seen, and the other's result is not known.
+
+- A watch on the disk's file names no process, and the script reads that file at each call. It hears nothing from another machine, or of a name that is missing.
+- Both are right only if the disk holds each member's version for as long as its program runs, which is one call at a time. That the task has such a program
+  is known only once it runs, and the script has overwritten the file by then. So every call that reuses a name would have to wait, in every script.
+- To refuse one is to refuse both, and the twin is how containers are usually run.
+
+The same holds for a server that a task asks, over any socket, to read a path: paramiko's upload and its remote command are the same encrypted bytes.
+Each line that runs an unfollowed program gets a notice.

@@ -1,0 +1,42 @@
+# Why a task uses a path
+
+## The problem
+
+Words in a task's code decided three answers. `tell` or `getsize` said that an append depends on the log's size, so a Perl program's `-z`
+and `RotatingFileHandler` were missed. `subprocess` said that a `mkdir` may rely on failing, so compiled code was missed. And a file that
+a library read once counted for one call, so the others kept their records after it changed.
+
+## Sizes and folders
+
+| Option | Verdict |
+| --- | --- |
+| Any append by a program reads the file | Sound, and makes every `>> log` ensemble serial. |
+| Any `fstat` or `lseek` on the log is a question | Python's `open` makes three of its own, and Fortran asks as it starts. So that is every task. |
+| **Each counts, unless it is shown to be the runtime's own** | Chosen. Python's are made at the same instruction as the `open`. Fortran's come before `main`, and reach the program only by `INQUIRE` or `FTELL`. |
+
+A task that asked is checked by size alone. The calls behind it run again side by side, on blank files of the sizes that their first attempts predict.
+A second miss puts the line in order. A chain that is built on such a call is taken back with it, so chains that share one log through `cat` are about serial.
+
+For `mkdir` and `stat`, the library calls back into Python, which looks at its stack. That replaces an audit hook, which slowed all code.
+A wrong guess was that a `ctypes` callback would do: it swallows an exception from a signal's handler. The library now raises that again.
+
+## Files read once
+
+Counting all that a worker has ever read for each of its later calls is sound. But one edited input would then run most of an ensemble again.
+So a read is kept only with evidence: it is made in an import or an `lru_cache`, or a library's function on the stack has since changed a global that it names.
+
+The first version refused a rewritten Zarr store, because the thread pool's own globals change. PIL's first `open` fills its list of plug-ins, which looks like a cache.
+Weak evidence therefore only makes later calls depend on the file, and only clear evidence refuses a change. A library that keeps a file where no function on the stack
+names it, as in a closure or in compiled code, is still missed.
+
+Templates used to import the script's libraries in the node's directory, so a `./settings` was silently not found. They now do so in the script's.
+Making every call look at those files would cost every plain task. So only each worker's first call reports them, and a difference stops the job.
+
+## The lists that remain
+
+| List | What it decides |
+| --- | --- |
+| `script/files/commands.py` | How long the script waits. What it lacks waits for all tasks, and the real program runs either way. `test_known_commands.py` runs each option on 25 random sets of paths, and checks that nothing unreported changes. Deleting it would make a loop with `os.system("mkdir -p run")` serial. One hole was mended: `posix_spawn` went by the name in the arguments. |
+| `script/files/followers.py` | It has no names. The worker observes where each inode went. |
+| `ambient/libraries.py` | Which of two mechanisms carries an option. An unnamed library's options were right without it, from a `with` block in the script and from a task. |
+| `_TESTS` in `worker/files/purposes.py` | Which functions of the standard library drop a status unread. What it lacks runs again. |
