@@ -194,7 +194,7 @@ class Parameters:
 
 def _suit_to_code(found: list[Declaration], function: Any, name: str) -> list[Declaration]:
     """Give a parameter what the function's code shows that it needs, though its mode does not."""
-    from tessel.script.declared import reads, side_writes  # Not earlier: workers need neither.
+    from tessel.script.declared import side_writes  # Not earlier: workers do not need it.
     from tessel.script.gating import path_flow
 
     if (code := getattr(inspect.unwrap(function), "__code__", None)) is None:
@@ -203,12 +203,6 @@ def _suit_to_code(found: list[Declaration], function: Any, name: str) -> list[De
         is_wrapped = code is not getattr(function, "__code__", None)
         is_changed = side_writes.changes_cached_property(code, name, is_wrapped=is_wrapped)
         return [Declaration(Mode.READ_WRITE, 0)] if is_changed else []
-    if all(each.mode is Mode.WRITE for each in found) and (
-        reads.reads_first(code, name)
-        or reads.lends_first(code, name)
-        or reads.wraps_first(code, name)
-    ):
-        return [each._replace(mode=Mode.READ_WRITE) for each in found]
     if not any(each.mode.is_path for each in found):
         return found
     if any(each.mode in KEEPING for each in found) and path_flow.wants_old_content(code, name):

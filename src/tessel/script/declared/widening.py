@@ -11,12 +11,11 @@ from types import CodeType, FrameType
 from typing import Any
 
 from tessel.script import native
-from tessel.script.declared import reads, side_writes
+from tessel.script.declared import overwrites, side_writes
 from tessel.script.declared.written_globals import Global, written_globals
 from tessel.script.modes import Mode, Shape, Use
 from tessel.script.renaming.plan import unwrap
 from tessel.script.sites import Site, Sites
-from tessel.script.start.hosted import ipython
 from tessel.values import hooks
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, UNPASSED
@@ -50,14 +49,9 @@ class Widening:
                 keys, does_more = side_writes.look_ups(code, name)
                 if keys and (does_more or side_writes.may_be_listed(caller, site.name, key)):
                     self._tables.append((Use(key, name, Mode.READ, 0), keys))
-        #: A notebook goes on after any failure.
-        self._kept = [
-            use
-            for use in shape.objects
-            if use.mode is Mode.WRITE and code and ipython() and reads.reads_part(code, use.name)
-        ]
+        self._proofs = overwrites.proofs(site.function, shape)
         self._globals = list(written_globals(shape.function, caller, site.name))
-        self.is_needed = any((self._blanks, self._tables, self._sums, self._kept, self._globals))
+        self.is_needed = any((self._blanks, self._tables, self._sums, self._globals))
 
     def globals(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[str, Any]:
         """Return the globals that this call may change, as further arguments."""
@@ -86,7 +80,7 @@ class Widening:
         is_direct = self._site.is_direct and caller not in self._sites.mapping
         is_guarded = self._blanks and (is_direct or self._sites.catchers.find(caller))
         found = self._blanks[:] if is_guarded else []
-        found += self._kept
+        found += [use for use, proof in self._proofs if not proof.holds()]
         given = dict(enumerate(args)) | kwargs if self._tables or self._sums else {}
         for use, sums in self._sums:
             if not all(_is_number(unwrap(given[use.key]), *each) for each in sums):
