@@ -114,11 +114,14 @@ class GroupDecoder(Decoder):
 
     def _adopt_memory(self) -> None:
         """Let views that a task made of an array be views of the script's own array."""
-        for number, index, (shape, _, _, strides, _) in self.table:
-            target, block = self.targets.get(number), self.blocks[index]
-            if target is None or (target.shape, target.strides) != (shape, strides):
+        for number, index, geometry in self.table:
+            if (target := self.targets.get(number)) is None:
                 continue
+            (shape, _, _, strides, _), block = geometry, self.blocks[index]
             source = self._buffers[block] if type(block) is int else block
+            hooks.refill(target, (geometry, source))
+            if (target.shape, target.strides) != (shape, strides):
+                continue
             if target.flags.forc and target.flags.writeable and target.nbytes == len(source):
                 memory = np.ndarray.view(target, np.ndarray).ravel("K").view(np.uint8)
                 memory[:] = np.frombuffer(source, np.uint8)

@@ -26,7 +26,7 @@ from tessel.values.reducers import IMMUTABLE_TYPE
 
 _SEQUENCES = list, collections.deque
 _MAPPINGS = dict, collections.defaultdict, collections.OrderedDict
-_AT_ONCE = {*_SEQUENCES, *_MAPPINGS, set, types.SimpleNamespace}
+_AT_ONCE = {*_SEQUENCES, *_MAPPINGS, set, types.SimpleNamespace, np.ndarray}
 _LOOKS = "__getattribute__", "__getitem__", "__len__", "__iter__", "__contains__", "__repr__"
 _waiting: set[int] = set()  # By id: the containers that stay trapped.
 
