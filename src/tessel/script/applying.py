@@ -2,6 +2,7 @@
 
 They make the same calls whatever comes back, but need real values to build their result. So the
 method runs twice: once to make the calls, and once to be handed their values in turn.
+For a function that is not recognized here, each call waits, which costs only time.
 """
 
 import ast

@@ -197,7 +197,9 @@ class Caller:
         link.on_dropped.append(self._suspects.difference_update)
         self._trusted: set[Site] = set()  # Those whose `+=` has been seen to keep the array.
         self._returned_sums: set[int] = set()  # Those whose result is taken to be the accumulator.
+        self._presumed: set[int] = set()  # And those where it is taken to be a written array.
         output.notices["taken over"] = self._hear_of_operand
+        output.notices["equal array"] = self._hear_of_equal_array
 
     @property
     def helper_tasks(self) -> int:
@@ -240,6 +242,8 @@ class Caller:
             if callable(sent):
                 return sent(functools.partial(self._run_here, line, task, args, kwargs, caller))
             ticket, written, must_wait = sent
+            if ticket == self._waiter.aliases.mortal_ticket and caller not in self._sites.mapping:
+                must_wait = self._outlast_arguments(site, ticket)
             if line.is_usual:
                 result = make_future(ticket + 1)
             else:
@@ -257,6 +261,15 @@ class Caller:
         if line.operands is not None and native.real_type(value) is np.ndarray:
             self._trusted.add(site)
         return value
+
+    def _outlast_arguments(self, site: Site, ticket: int) -> bool:
+        """Arguments are kept until all tasks up to their own have said what they made of them."""
+        site.advise_if_repeated(
+            f"each call of {site.name} waits, since it reads an object with a __del__ or another"
+            " finalizer. To run them in parallel, use `tessel.map`, or a close method instead."
+        )
+        self._link.wait(ticket)
+        return True
 
     def _run_here(self, line: Line, task: Task, args: Any, kwargs: Any, caller: FrameType) -> Any:
         kwargs = {name: item for name, item in kwargs.items() if not name.startswith(UNPASSED)}
@@ -390,6 +403,7 @@ class Caller:
                         return result, False
                     if is_kept is False:
                         return result, True
+                    self._presumed.add(line.site.number)
                     names = line.site.name, line.operands.parameter
                     result = self._verdict(self._require_kept, line.site, result, argument, *names)
                 set_value(result, argument)
@@ -400,6 +414,15 @@ class Caller:
             problem = (
                 f"the task adds a {cls} to an Accumulate array and returns the sum, which is then"
                 " no longer that array. Declare it ReadWrite, or add np.asarray of the operand"
+            )
+            self._output.object_to(TaskMisuse(problem), site)
+
+    def _hear_of_equal_array(self) -> None:
+        """`require_kept` cannot tell that from the argument."""
+        if (site := self._output.site) in self._presumed:
+            problem = (
+                "the task returns its array, but an operator such as += has made that a new one."
+                " Write `x = x + ...` for a new object, or `x[...] += ...` to change it"
             )
             self._output.object_to(TaskMisuse(problem), site)
 

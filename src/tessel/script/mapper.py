@@ -39,6 +39,9 @@ class Mapper:
             except Exception:  # Line by line, an earlier call's exception would have come first.
                 self.wait(results, tickets)
                 raise
+            if tickets and self._waiter.aliases.mortal_ticket >= tickets[0]:
+                self._link.wait()  # The script may drop those arguments next.
+                is_plain = False
             return results if is_plain else self.wait(results, tickets)
 
     def call(self, callee: Callee, args: tuple[Any, ...], line: FrameType) -> Any:

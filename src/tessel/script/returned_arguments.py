@@ -3,6 +3,7 @@
 It has if `x` is an array, unless `y` takes the operator over, as a sparse matrix or a quantity with
 units does. Where the script cannot tell, it goes on as if so, and a further task checks that. If
 it has cause to suspect one, the line's calls wait until one has given the array back.
+So a miss is refused. So is an accumulator that is returned in a way that the text does not show.
 """
 
 import ast

@@ -2,6 +2,9 @@
 
 `post(run(member, folder))` has to know which file `post` reads before `run` has ended. If `run`
 returns `f"{folder}/history.nc"`, the call can give that text at once, and a use of the file waits.
+
+The script evaluates the very expression, on plain values. For any other the call gives a future,
+which costs only a wait.
 """
 
 import ast

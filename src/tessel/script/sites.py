@@ -11,7 +11,7 @@ from tessel.script import advice, native
 from tessel.script._calling import place_of
 from tessel.script.catchers import Catchers
 from tessel.script.containers import is_users_class
-from tessel.script.gating import sources
+from tessel.script.gating import looks, sources
 from tessel.script.link import Link
 from tessel.values.by_class import ByClass
 
@@ -19,7 +19,7 @@ _WAITS_WORTH_ADVICE = 3
 
 
 @ByClass
-def _has_finalizer(cls: type) -> bool:
+def has_finalizer(cls: type) -> bool:
     return any("__del__" in vars(base) and is_users_class(base) for base in cls.__mro__)
 
 
@@ -71,7 +71,7 @@ class Site:
 
     def has_finalizers(self, written: list[object]) -> bool:
         """Say whether the call must wait, lest a `__del__` find its object out of date."""
-        for cls in filter(_has_finalizer.__getitem__, map(native.real_type, written)):
+        for cls in filter(has_finalizer.__getitem__, map(native.real_type, written)):
             self.advise_if_repeated(
                 f"each call of {self.name} waits, since it writes a {cls.__name__}, which has a"
                 " __del__. To run them in parallel, use a `with` block or a close method instead."
@@ -122,6 +122,12 @@ class Sites:
             # A library that maps gets the first exception anyway, and its handlers are many.
             caller = sys._getframe() if site.writes else caller
         elif site.is_direct:
+            return True
+        elif looks.must_wait():
+            site.advise_if_repeated(
+                f"each call of {site.name} waits, since a logging handler can change something that"
+                " the script also has. Keep that only in an attribute of the handler."
+            )
             return True
         if (catcher := self.catchers.find(caller)) is None:
             return False

@@ -19,9 +19,11 @@ from tessel.script.files.describe import UnusualPaths
 from tessel.script.files.operands import SETS_PERMISSIONS
 from tessel.script.files.undeclared import hints
 from tessel.script.future import Future, pending_version, set_version
+from tessel.script.gating import looks
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape, Use
 from tessel.script.path_containers import take_apart
+from tessel.script.printing import collectors
 from tessel.script.printing.output import Output
 from tessel.script.renaming.cell import Cell
 from tessel.script.renaming.escapes import has_escapes
@@ -115,6 +117,7 @@ class Submitter:
     ) -> None:
         self._link, self._waiter, self._objects = link, waiter, waiter.objects
         self._files, self._output = files, output
+        looks.must_wait = collectors.any_is_unwatched
         #: Versions that only say that a task which returns its argument has succeeded.
         self.verdicts: set[int] = set()
         link.on_dropped.append(self.verdicts.difference_update)

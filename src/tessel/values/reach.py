@@ -11,6 +11,9 @@ functions, classes, closures and the attributes of the user's modules. Each plac
 A task can also meet code that it does not name, such as the methods of an object that another task
 returned. So a task that takes versions reaches the catalog's portable definitions too. They stay
 out of its digest where the digest of the task that made the value covers them.
+
+Code that can get hold of a whole namespace reaches all of it. A global that is missed all the same
+is absent from the worker, and never stale, so a use of it raises.
 """
 
 import collections
@@ -73,6 +76,7 @@ _BOOKKEEPING += ("_member_", "_value2member", "_unhashable_", "_hashable_", "_fi
 _MAX_STATIC_BYTES = 200 * 2**20
 _PRIVATE_CELLS = {"repr_running", "cache_token"}
 _ANY_GLOBAL = {"globals", "eval", "exec"}
+_ANY_NAMESPACE = {"__globals__", "f_globals"}
 _ANY_ATTRIBUTE = {"getattr", "hasattr", "vars", "dir", "__dict__", "attrgetter", "getmembers"}
 _ANY_ANNOTATION = {"signature", "get_type_hints", "get_annotations", ANNOTATIONS}
 _ANY_MODULE = {"import_module", "__import__"}
@@ -241,6 +245,12 @@ class Reach:
             ]
             children = [catalog.add_class(sub) for c in classes for sub in _subclasses(c)]
             self._queue += [key for key in children if key not in self.recipes]
+        if _ANY_NAMESPACE & self.words or (
+            "builtins" in self.libraries and _ANY_GLOBAL & self.words
+        ):
+            for owner in list(map(catalog.objects.get, self.recipes)):
+                for name in _public_names(owner.names) if type(owner) is Namespace else ():
+                    self._visit_place(owner, name)
         if _ANY_ANNOTATION & self.words:
             for owner in list(map(catalog.objects.get, self.recipes)):
                 if type(owner) is FunctionType and _is_annotated(owner):
@@ -373,7 +383,7 @@ class Reach:
         tables = [definitions.table(o) for o in owners if isinstance(o, type | FunctionType)]
         tables += [vars(catalog.objects[key]) for key in self._modules]
         tables += caches.empty_storage(owners)
-        if _ANY_GLOBAL & self.words:
+        if (_ANY_GLOBAL | _ANY_NAMESPACE) & self.words:
             tables += [owner.names for owner in owners if type(owner) is Namespace]
         guard = places.make_guard([(catalog.objects[k], name) for k, name in self.static], tables)
         for name in self._imported:

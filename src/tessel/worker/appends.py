@@ -1,9 +1,13 @@
-"""Tasks that only append to what they write, and so cannot change anything inside it."""
+"""Tasks that only append to what they write, and so cannot change anything inside it.
+
+Any other use of the parameter has the worker compare all that is inside, which costs only time.
+"""
 
 import collections
 import dis
 import functools
 import itertools
+import sys
 from types import CodeType, FunctionType
 from typing import Any
 
@@ -27,14 +31,20 @@ def appended_to(function: Any, arguments: Arguments) -> Any:
     return target if is_safe else None
 
 
+def _is_called(step: dis.Instruction) -> bool:
+    """A method that is kept would lead back to the list."""
+    if sys.version_info >= (3, 12):
+        return step.opname == "LOAD_ATTR" and bool((step.arg or 0) & 1)
+    return step.opname == "LOAD_METHOD"
+
+
 @functools.cache
 def _appending_positions(code: CodeType) -> set[int]:
     used = set(code.co_cellvars)
     for step, following in itertools.pairwise(dis.get_instructions(code)):
         if step.opcode in dis.haslocal:  # One step may take two variables.
             *names, last = step.argval if type(step.argval) is tuple else [step.argval]
-            is_attribute = following.opname in ("LOAD_METHOD", "LOAD_ATTR")
-            appends = is_attribute and following.argval in ("append", "extend")
+            appends = _is_called(following) and following.argval in ("append", "extend")
             used.update(names, () if appends else [last])
     if _INTROSPECTION.intersection(code.co_names):
         return set()

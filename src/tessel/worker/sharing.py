@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tessel.values import arrays, codec, recorder
+from tessel.values import arrays, codec, hooks, recorder
 from tessel.values._digest import Sample, doubtful
 from tessel.values.members import count_inside, decoded_identities, identities, mutable_objects
 from tessel.values.nodes import ATOMS
@@ -36,6 +36,7 @@ from tessel.worker.versions import Versions
 
 _OWN_REFERENCES = 2  # The group's, and that of the call which counts them.
 _REVIEWING_SHARE = 0.02
+_SAMPLES = 64
 _SHORT_TRAIL = 16
 _NO_LOGS: list[int] = []
 
@@ -171,6 +172,17 @@ def _meetings(
                     yield theirs[far - len(ours)], ours[near], window_of(both[near], both[far])
 
 
+def _tell_if_equal(result: np.ndarray, written: list[Any]) -> None:
+    """The script may have taken a result for its argument; see `script.returned_arguments`."""
+    if result.dtype.hasobject or any(item is result for item in written):
+        return
+    for item in written:
+        if type(item) is np.ndarray and (item.shape, item.dtype) == (result.shape, result.dtype):
+            step = 1 + item.size // _SAMPLES  # Most differ, and are large.
+            if item.flat[::step].tobytes() == result.flat[::step].tobytes():
+                hooks.tell("equal array")
+
+
 class Sharing:
     def __init__(self, versions: Versions) -> None:
         self._versions = versions
@@ -215,6 +227,8 @@ class Sharing:
         self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
     ) -> Matching | None:
         """Look at a call's outputs, unless they can have nothing to do with any copy."""
+        if program.results == 1 and arguments.writes and type(groups[0][0]) is np.ndarray:
+            _tell_if_equal(groups[0][0], [group[0] for group in arguments.writes])
         if recorder.borrowed:
             self._take_borrowed()
         if not self._is_compared:

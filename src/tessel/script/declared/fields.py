@@ -2,6 +2,9 @@
 
 One object goes to many tasks, so a field's mode says only what some of them do. Each task gets what
 its own code needs. A path stays in its object, since it is the same text in a task.
+
+A path whose use is missed is an undeclared file, and so is still right. The worker refuses a task
+that does more to an object or a file than it was given.
 """
 
 import collections

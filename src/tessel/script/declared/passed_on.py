@@ -1,7 +1,8 @@
 """The modes that a function's arguments get from the functions that it passes them on to.
 
 This covers a decorator's wrapper, with or without `functools.wraps`, and a task that calls tasks.
-A path that is missed here is an undeclared file, and so is still right.
+A path that is missed here is an undeclared file, and so is still right. An object that is missed
+is only read, and the worker refuses a change to it. `overwrites` has the last word on `Write`.
 """
 
 import ast

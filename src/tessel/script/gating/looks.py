@@ -2,19 +2,32 @@
 
 seen                     logged() or seen, if a logging handler's `emit` changes `seen`
 type(handler)            unwatched_class(type(handler))
+
+What is missed here makes calls wait; see `script.printing.collectors`.
 """
 
 import ast
 from collections.abc import Callable, Collection, Iterator
+from types import CodeType
 from typing import Any
 
+from tessel.script.gating import sources
 from tessel.script.gating.path_flow import words
-from tessel.script.gating.syntax import calling, fields, nodes_of, placed, statements, walk
+from tessel.script.gating.syntax import (
+    calling,
+    fields,
+    imported_names,
+    nodes_of,
+    placed,
+    statements,
+    walk,
+)
 
 _CHANGING = words("append appendleft extend add update setdefault")
 
 #: What the run plugs in: see `script.printing.logs`.
 before_log_use: Callable[[], None] = lambda: None  # noqa: E731
+must_wait: Callable[[], bool] = bool  #: Whether a handler keeps records where no hook is.
 own_classes: dict[int, type] = {}  #: By the id of the class that a watched handler has instead.
 
 
@@ -59,6 +72,22 @@ def _log_looks(
                     yield value, calling("logged", value)
             case ast.Call(ast.Name("type"), [_]):
                 yield node, calling("unwatched_class", node)
+
+
+def followed(code: CodeType) -> set[str]:
+    """Return the variables of a handler's `emit` that have hooks, or that it only looks up in."""
+    if code.co_name != "emit" or (function := sources.definition_of(code)) is None:
+        return set()
+    nodes = walk(function)
+    looked_up = {
+        n.value
+        for n in nodes
+        if isinstance(n, ast.Subscript) or (isinstance(n, ast.Attribute) and n.attr == "get")
+    }
+    names = [node for node in nodes if isinstance(node, ast.Name)]
+    tables = {node.id for node in names} - {node.id for node in names if node not in looked_up}
+    imported = imported_names(sources.tree_of(code.co_filename))
+    return (tables | _changed_outside(function)).difference(imported)
 
 
 def _variable_of(node: ast.AST) -> str | None:

@@ -15,12 +15,14 @@ import functools
 import gc
 import math
 import time
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from typing import Any
 
 import numpy as np
 
 from tessel.script import native
+from tessel.script.containers import is_users_class
 from tessel.script.future import Future
 from tessel.script.link import Link
 from tessel.script.printing.output import Output
@@ -40,7 +42,7 @@ from tessel.script.sharing.copies import (
 )
 from tessel.script.sharing.kept import TICK, Keeper, Kept
 from tessel.script.sharing.suspects import NO_GROUPS, Groups, Suspects
-from tessel.script.sites import Sites
+from tessel.script.sites import Sites, has_finalizer
 from tessel.values import codec, gaps, hooks
 from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
@@ -62,6 +64,18 @@ _NO_OBJECTS: set[Kept] = set()
 @ByClass
 def _can_be_lent(cls: type) -> bool:
     return cls is not Future and not issubclass(cls, WITHOUT_IDENTITY)
+
+
+_is_users = ByClass(is_users_class)
+
+
+def _has_noticed_end(item: object) -> bool:
+    """Say whether code runs as an object goes, which must not be put off by keeping it."""
+    callbacks = filter(
+        None, (r.__callback__ for r in weakref.getweakrefs(item) if isinstance(r, weakref.ref))
+    )
+    homes = (str(getattr(callback, "__module__", "")).partition(".")[0] for callback in callbacks)
+    return has_finalizer[type(item)] or any(home != __name__.partition(".")[0] for home in homes)
 
 
 def _carried(encoder: Encoder) -> Iterable[tuple[int, Any]]:
@@ -91,6 +105,8 @@ class Aliases:
         self._time = 0.0
         self._last_synced = 0
         self._heals = False
+        #: The last call that read an object whose end the script could notice, until it is let go.
+        self.mortal_ticket = 0
         #: The script's objects of which it has a second copy too.
         self._doubled: set[Kept] = set()
         self._for_prints = Allowance(_SHARE_FOR_MANY)
@@ -275,6 +291,9 @@ class Aliases:
         return self._keeper.updating([kept[key] for key in kept.keys() & containers], self._now())
 
     def after_sync(self) -> None:
+        if 0 < self.mortal_ticket < self._link.settled:
+            self.mortal_ticket = 0
+            self.sweep()
         if gaps.exist():
             gaps.raise_for_reads()
             self._output.watch_prints()
@@ -330,12 +349,14 @@ class Aliases:
                 tokens[number] = kept.token
                 if number < written:
                     keeper.absorb_views(kept)
+                elif _is_users[type(item)] and _has_noticed_end(item):
+                    self.mortal_ticket = ticket
                 lent.add(kept)
                 if kept.base is not None:
                     lent.add(kept.root)
         # Ids tell only while their objects are kept, and a view may be kept by way of its like.
         if len(lent) == len(tokens) == len(encoder.numbers) and not (checksums or encoder.sealed):
-            is_kept = encoder.numbers.keys() <= keeper.by_id.keys()
+            is_kept = encoder.numbers.keys() <= keeper.by_id.keys() and ticket != self.mortal_ticket
             self._last_lent[site] = (dict(encoder.numbers), tokens, lent) if is_kept else None
         return tokens, lent
 
