@@ -85,7 +85,8 @@ anyway, and then needs its undo. So they go only if they take 1% of the disk, or
 
 | Entry | Why |
 | --- | --- |
-| `killed_in_last_instant` | A commit and an exit are two steps, and the caller learns only of the second. Whichever note says "finished" must be removed at some point, or no job could be run twice. A kill after that removal and before the exit leaves the same disk as a clean end, and the next run cannot tell them apart. The removal is the process's last act, so the gap is a few system calls. |
+| `killed_in_last_instant` | Only where the process cannot be traced: see `a-lost-machine.md`. |
+| A second copy of each original | It would cost each overwritten file's size and time. One lies on the file's own disk, as the file did. If it is lost, the resume stops and changes nothing. |
 | `upgrade_doubles_rows` | 0.2.0 kept no record of the script's appends. A table that held rows before the job, and one to which the job added the same rows, are the same bytes with the same journal. |
 | `outside_effect_repeated` | A server has no undo, and a run killed after its request looks like one killed before it arrived. Tessel can only see that there was a connection. It says so, and asks if a marker guarded it. |
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 from tests.support.clusters import running_cluster
 from tests.support.commands import Command
 from tests.support.scripts import EMBEDDED, ORACLE, PYTHON, SEQUENTIAL, assert_same, read_files
+from tests.support.stores import stores_of
 
 ROOT = Path(__file__).parents[1]
 EXAMPLE = ROOT / "examples" / "ensemble.py"
@@ -54,6 +56,34 @@ def test_the_compiled_example_gives_the_line_by_line_files_and_runs_only_new_yea
         actual = EMBEDDED.run(work, "ensemble.py", args=args, options=["--reuse"])
         assert_same(expected, actual)
         assert actual.report["executed"] == calls
+
+
+@pytest.mark.parametrize("is_compiled", [False, True], ids=["ensemble", "compiled"])
+def test_an_example_that_is_killed_twice_ends_as_it_does_sequentially(is_compiled, tmp_path):
+    plain = shutil.copytree(EXAMPLE.parent / ("compiled" * is_compiled), tmp_path / "plain")
+    if is_compiled and not shutil.which("gfortran"):
+        pytest.skip("needs gfortran")
+    if is_compiled:
+        subprocess.run(["gfortran", "-O2", "-o", "model", "model.f90"], cwd=plain, check=True)
+    work = shutil.copytree(plain, tmp_path / "work")
+    how = {"script": "ensemble.py", "args": ["--members", "16", "--years", "20"]}
+    with running_cluster(tmp_path / "cluster", nodes=2, slots=1) as cluster:
+        done = 0
+        for _ in range(2):
+            with cluster.runner.start(work, **how) as running:
+                running.wait_for(lambda done=done: ledger_length(work) > done + 3, "some tasks")
+                running.kill()
+                assert running.wait() == -signal.SIGKILL
+            done = ledger_length(work)
+        outcome = cluster.runner.run(work, **how)
+    assert_same(SEQUENTIAL.run(plain, **how), outcome)
+    assert outcome.status == 0 and outcome.report["skipped"] and outcome.report["executed"]
+
+
+def ledger_length(work):
+    """Return how many entries the job's runs have heard that its ledger has."""
+    notes = (each.read_text().split() for store in stores_of(work) for each in store.glob("ledger"))
+    return sum(int(note[1]) for note in notes if note)
 
 
 def test_the_benchmark_command_checks_and_reports_workloads(tmp_path):

@@ -16,5 +16,5 @@ again, they count as written. The judge was right, and is unchanged.
 
 **Cost.** None.
 
-**Still open.** A signal that comes during the submission itself, after the task has joined its batch and before the wait
-begins, still doubles the bytes. Guessing there that the task was sent could lose them.
+**Later.** A signal during the submission itself, or just after the write, still doubled the bytes. The file now looks whether
+the path has a new version, or its position has moved. A test raises at each point of a flush in turn.

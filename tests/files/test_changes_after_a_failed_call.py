@@ -1,11 +1,13 @@
 """A task's failure ends the run. The script has run ahead, and its later changes go back."""
 
+import gzip
+
 import pytest
 
-from tests.support.scripts import SCRIPT, run_with_oracle
+from tests.support.scripts import SCRIPT, run_with_oracle, write_files
 
 START = """
-import atexit, contextlib, os, time
+import atexit, contextlib, gzip, os, time
 from pathlib import Path
 import tessel
 
@@ -95,6 +97,80 @@ with open("report", "w") as report:
 append("table", "after\\n")
 let_it_fail()
 """,
+    "rows in an open file": """
+with open("report", "w") as report, open("table", "a") as table, open("state", "r+b") as state:
+    for member in range(6):
+        print(member, "é" * 3000, file=report)
+        model(member == 3, f"log{member}")
+        print(member, file=table, flush=member % 2)
+        state.write(b"x")
+os.rename("report", "final")
+let_it_fail()
+""",
+    "a file that is never closed": """
+report = open("report", "w")
+atexit.register(lambda: report.write("exited\\n"))
+for member in range(4):
+    report.write(f"{member}\\n")
+    model(member == 1, f"log{member}")
+late = open("state", "w")
+late.write("after")
+let_it_fail()
+""",
+    "a file that is opened for each call": """
+for member in range(4):
+    with open("progress", "w") as progress:
+        progress.write(f"began {member}")
+        model(member == 1, f"log{member}")
+        progress.write(" and ended")
+let_it_fail()
+""",
+    "files that the exception closes": """
+with open("report", "w") as report:
+    report.write("heading\\n")
+    results = [model(member == 2, f"log{member}") for member in range(4)]
+    with gzip.open("rows.gz", "wt") as rows, open("table", "a") as table:
+        let_it_fail()
+        for result in results:
+            for file in report, rows, table:
+                print(tessel.sync(result), file=file)
+""",
+    "the clean-up of each call": """
+for member in range(4):
+    try:
+        model(member == 1, f"log{member}")
+        append("table", f"{member} went well\\n")
+    finally:
+        append("table", f"{member} ended\\n")
+        Path("state").write_text(f"{member} ended")
+let_it_fail()
+""",
+    "clean-up that begins after the call": """
+model(True, "log")
+try:
+    append("table", "after\\n")
+finally:
+    os.remove("inputs/a")
+let_it_fail()
+""",
+    "a manager's lines that an exception passes": """
+@contextlib.contextmanager
+def marked():
+    yield
+    Path("done").touch()
+
+def members():
+    Path("lock").touch()
+    try:
+        yield from range(3)
+    finally:
+        os.remove("lock")
+
+with marked():
+    for member in members():
+        model(member == 1, f"log{member}")
+let_it_fail()
+""",
 }
 
 
@@ -104,3 +180,17 @@ def test_the_files_are_those_of_the_line_by_line_run(case, cluster, tmp_path):
     expected, actual = run_with_oracle(cluster.runner, tmp_path, files)
     assert "blew up" in expected.stderr and "blew up" in actual.stderr, str(actual)
     assert actual.files == expected.files
+    assert "may hold" not in actual.stderr
+    assert {path.stat().st_nlink for path in tmp_path.glob("**/inputs/*")} == {1}
+
+
+def test_a_librarys_open_file_stays_whole_and_is_named(cluster, tmp_path):
+    lines = """
+with gzip.open("rows.gz", "wt") as rows:
+    model(True, "log")
+    rows.write("after")
+let_it_fail()
+"""
+    write_files(work := tmp_path / "work", {SCRIPT: START + lines})
+    assert "rows.gz may hold what the script wrote after" in cluster.runner.run(work).stderr
+    assert gzip.decompress((work / "rows.gz").read_bytes()) == b"after"

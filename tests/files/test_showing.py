@@ -279,7 +279,10 @@ Path("../late").unlink(missing_ok=True)
 
 
 @pytest.mark.parametrize("mode", ["ReadWriteDir", "WriteDir"])
-def test_no_file_of_a_shown_folder_comes_back_once_a_later_task_removes_it(mode, cluster, work):
+@pytest.mark.parametrize("second", "ab", ids=["synced", "only shown"])
+def test_no_file_of_a_shown_folder_comes_back_once_a_later_task_removes_it(
+    mode, second, cluster, work
+):
     """Two runs stop with different versions shown, and the last publishes an earlier one first."""
     lines = f"""
 @task
@@ -294,7 +297,7 @@ for name in "abcd":
         barrier()
     hold(untracked("../hold-" + name))
 """
-    for names in "bc", "a":  # Only a version that was synced is still stored for the next run.
+    for names in "bc", second:
         for name in names:
             (work.parent / f"hold-{name}").touch()
         with start(cluster, work, lines) as running:

@@ -25,6 +25,11 @@ for name, kind in ("four.nc", "NETCDF4"), ("three.nc", "NETCDF3_CLASSIC"):
 zarr.create_array("z", shape=9, chunks=2, dtype="f8")[:] = 1
 """
 
+MAP = """
+c = ctypes.CDLL(None); c.mmap.restype = ctypes.c_void_p
+def map(rights): return ctypes.c_void_p(c.mmap(None, 9, rights, 1, os.open("large", 2), None))
+"""
+
 #: By name: what comes before the run, and then the changes.
 LIBRARIES = {
     "polars": (
@@ -68,6 +73,15 @@ LIBRARIES = {
     "mapped-before": (
         'import mmap; m = mmap.mmap(os.open("large", os.O_RDWR), 0)',
         "m[1_500_000] ^= 1",
+    ),
+    "made-writable": ("", MAP + "c.mprotect(at := map(1), 9, 3); ctypes.memset(at, 0, 9)"),
+    "made-writable-after-removal": (
+        MAP + "at = map(1)",
+        'os.remove("large"); c.mprotect(at, 9, 3); ctypes.memset(at, 0, 9)',
+    ),
+    "mapping-that-grows": (
+        "import mmap",
+        'm = mmap.mmap(os.open("large", os.O_RDWR), 9); m.resize(3 << 20); m[1_500_000] ^= 1',
     ),
     "cut-and-emptied": ("", 'os.truncate("b", 1); open("a", "a+").truncate(1); open("large", "w")'),
     "emptied-while-open": (
@@ -148,6 +162,8 @@ PROGRAMS = {
     "go": ("changes.go",),
     "fortran": ("changes.f90",),
     "static-fortran": ("changes.f90", "-static"),
+    "own-calls": ("own_calls.c",),
+    "optimized-own-calls": ("own_calls.c", "-O2"),
     "rare-calls": ("rare_calls.c",),
     "static-rare-calls": ("rare_calls.c", "-static"),
 }
@@ -191,6 +207,13 @@ def test_a_commands_changes_go_back(check, name):
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_a_programs_changes_go_back(check, build, name):
     check(f"subprocess.run([{build(*PROGRAMS[name])!r}], env={{}}, check=True)")
+
+
+def test_a_librarys_own_system_calls_make_the_resume_ask(project, build):
+    library = build("own_calls.c", "-O2", "-shared", "-fPIC")
+    project.write(f"import ctypes; ctypes.CDLL({library!r}).main()", a="")
+    project.stop()
+    assert "loaded own_calls, whose work Tessel cannot see" in project.refusal()
 
 
 def test_local_ranks_changes_go_back_unasked(check, build, top, monkeypatch):

@@ -62,3 +62,45 @@ def test_an_interrupted_write_is_made_once(cluster, tmp_path, mode, rest, text):
     outcome = cluster.runner.run(tmp_path)
     assert (outcome.status, outcome.stdout) == (0, f"interrupted\n{text}\n"), str(outcome)
     assert (tmp_path / "log.txt").read_text() == text
+
+
+ANYWHERE = """
+import itertools, sys
+from pathlib import Path
+from tessel import WriteFile, task
+
+@task
+def begin(path: WriteFile):
+    Path(path).write_text("first ")
+
+def interrupt(frame, event, _):
+    '''Raise at one of the points where Python runs handlers, once the bytes may be written.'''
+    global left, has_begun
+    has_begun |= event == "return" and frame.f_code.co_name in ("before_call", "on_disk")
+    if has_begun and event in ("call", "c_return") and not frame.f_code.co_flags & 32:
+        if (left := left - 1) < 0:
+            raise KeyboardInterrupt
+
+for point in itertools.count():
+    begin(path := f"log{point}")
+    left, has_begun = point, False
+    with open(path, "a") as file:
+        file.fileno() if sys.argv[1:] else None
+        file.write("second ")
+        try:
+            sys.setprofile(interrupt)
+            file.flush()
+            sys.setprofile(None)
+        except KeyboardInterrupt:
+            pass
+    print(Path(path).read_text())
+    if left >= 0:
+        break
+"""
+
+
+@pytest.mark.parametrize("args", [[], ["on disk"]])
+def test_so_it_is_wherever_the_signal_comes(cluster, tmp_path, args):
+    write_files(tmp_path, {SCRIPT: ANYWHERE})
+    texts = (outcome := cluster.runner.run(tmp_path, args=args)).stdout.splitlines()
+    assert (outcome.status, set(texts)) == (0, {"first second "}) and texts[2:], str(outcome)

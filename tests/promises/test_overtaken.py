@@ -149,7 +149,7 @@ BUFFERED = """
 
     is_old = bool(sys.stdin.read())
     with open("rows.txt", "a") as rows, open(tessel.untracked("../log"), "a") as log:
-        print("began", file=log, flush=True)
+        print("began", file=log)
         for number in range(2):
             rows.write(f"{tessel.sync(measure(number))}\\n")
             if is_old:

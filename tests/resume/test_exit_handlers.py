@@ -1,5 +1,8 @@
 """Handlers that end a script, or that run once Ctrl-C has ended its job."""
 
+import re
+from pathlib import Path
+
 import pytest
 
 from tests.support.scripts import SCRIPT, write_files
@@ -72,6 +75,10 @@ def test_only_a_handler_that_fails_is_taken_back(caught, before, after, cluster,
     stopped = cluster.runner.run(tmp_path)
     text = (tmp_path / "report").read_text() if "report" in stopped.files else None
     assert (stopped.status, text) == (130, after), str(stopped)
+    saved = [
+        Path(path).read_text() for path in re.findall(r"report is now in (.*)", stopped.stderr)
+    ]
+    assert saved == ["first "] * (caught == "OSError")
 
 
 def test_a_log_handler_ends_the_script_with_its_status(cluster, tmp_path):

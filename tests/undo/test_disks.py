@@ -5,11 +5,15 @@ import os
 import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 
+from tessel.undo.records import Head, Log
+from tessel.wire.durable import sync_path
 from tessel.wire.removal import remove
+from tests.support.commands import wait_until
 from tests.undo.harness import KILLED, NO_WATCHER, Project
 from tests.undo.test_kills import CHANGES, SHOW, prepare
 
@@ -85,6 +89,113 @@ def test_a_power_cut_takes_nobody_elses_temporary_file(disk, project, tmp_path):
         pass
     assert "theirs" not in project.run().stderr  # It would say that the file was moved.
     assert len(list(shared.glob("theirs*"))) == 2
+
+
+def cut_after(disk, project, script, then=lambda: None):
+    """Lose the run and its watcher, and all but the names of files."""
+    project.write(script, tas="300")
+    subprocess.run(["sync", "-f", disk.top], check=True)
+    project.stop("--setup", NO_WATCHER)
+    then()
+    sync_path(project.work)
+    with disk.power_cut():
+        pass
+
+
+def test_a_name_that_another_made_as_the_power_failed_stays(disk, project):
+    cut_after(disk, project, "os.mkdir('a'); os.mkdir('b')", (project / "theirs").touch)
+    project.run()
+    assert (project / "theirs").exists()
+
+
+def test_names_that_were_made_in_haste_are_asked_about(disk, project):
+    script = """
+        from tessel import undo
+        from tessel.undo.records import Head, Log
+        with undo.paused():
+            Path("unlogged").touch()
+        (log := Log(run.log_folder + "/log"))[Head.SKIPS_SYNC] = 1  # However slow the disk is.
+        for number in range(1000):
+            os.mkdir(str(number))
+        log.sync()
+    """
+    cut_after(disk, project, script)
+    assert "unlogged changed as the last run's machine was lost" in project.refusal()
+    project.run("--undo")
+
+
+def test_a_change_after_the_lease_is_asked_about(disk, project):
+    def edit():
+        lease = Log(str(project.runs()[0] / "log"))[Head.LEASE]
+        wait_until(lambda: time.time_ns() > lease + 20_000_000, "the lease's end")
+        project.write(tas="31")
+        sync_path(project / "tas")
+
+    cut_after(disk, project, "Path('tas').write_text('27')", edit)
+    assert "so has someone else" in project.refusal()
+
+
+@pytest.mark.parametrize("flush", ["", "os.fsync(os.open('.', 0))", "observer.sync()"])
+def test_files_are_set_aside_with_no_sync_and_survive_a_cut(disk, project, flush):
+    """The renames may reach the disk without their records, or the records without them."""
+    project.write(
+        f"""
+        from tessel.intercept import observer
+        from tessel.undo import placeholder_for
+        from tessel.undo.records import Head, Log
+        print([Path(name).read_text() for name in "ab"])
+        os.mkdir("first")
+        synced = (log := Log(run.log_folder + "/log"))[Head.SYNCED]
+        for path in map(os.path.abspath, "ab"):
+            os.symlink(placeholder_for(run.set_aside(path)), path)
+        print(log[Head.SYNCED] - synced, flush=True)
+        {flush}
+        """,
+        a="one",
+        b="two",
+    )
+    subprocess.run(["sync", "-f", disk.top], check=True)
+    project.stop("--setup", NO_WATCHER)
+    with disk.power_cut():
+        pass
+    assert project.stop().stdout == "['one', 'two']\n0\n"
+
+
+def test_a_line_that_a_full_disk_tore_spoils_no_other(project):
+    script = """
+        import contextlib
+        print(Path("tas").read_text(), flush=True)
+        Path("tas").write_text("27")
+        if not run.is_resumed:
+            run.exempt(os.path.abspath("../filler"))
+            subprocess.run("dd if=/dev/zero of=../filler bs=4k", shell=True)
+            with contextlib.suppress(OSError):
+                run.exempt("/long" * 200_000)
+                print("there was room")
+            os.remove("../filler")
+            os.makedirs("new/cache")
+            run.exempt(os.path.abspath("new/cache"))
+        print(os.path.exists("new/cache"), flush=True)
+    """
+    project.write(script, tas="300")
+    assert project.stop().stdout == project.run().stdout == "300\nTrue\n"
+
+
+def test_a_folder_that_is_a_mount_point_is_restored_in_place(project, tmp_path):
+    (project / "volume").mkdir(), (source := tmp_path / "source").mkdir()
+    (source / "a").write_text("a")
+    project.write("""
+        import shutil
+        print({path.name: path.read_text() for path in Path("volume").iterdir()}, flush=True)
+        shutil.rmtree("volume", ignore_errors=True)
+        Path("volume/b").write_text("b")
+    """)
+    subprocess.run(["mount", "--bind", source, project / "volume"], check=True)
+    try:
+        assert project.stop().stdout == project.run().stdout == "{'a': 'a'}\n"
+        assert os.listdir(source) == ["b"]
+    finally:
+        subprocess.run(["umount", "--lazy", project / "volume"], check=True)
 
 
 @pytest.mark.parametrize("step", range(6, 60, 5))
@@ -164,6 +275,31 @@ def test_a_job_that_fills_the_disk_by_itself_can_still_be_undone(project):
     assert "No space left" in project.run(status=1).stderr
     (project / "out").unlink()
     assert project.run().stdout == "300\n"
+
+
+@pytest.mark.parametrize(
+    "request_", ["0x40049409, source", "0x4020940D, struct.pack('4q', source, 0, 4096, 1 << 17)"]
+)
+def test_a_reflink_over_an_old_file_is_undone(tmp_path, request_):
+    if os.geteuid() or not shutil.which("mkfs.xfs"):
+        pytest.skip("it needs root, and XFS")
+    command = "truncate -s 320M image && mkfs.xfs -q image && mkdir xfs && mount -o loop image xfs"
+    subprocess.run(command, shell=True, cwd=tmp_path, check=True)
+    try:
+        (project := Project(tmp_path / "xfs")).write(
+            f"""
+            import fcntl, struct
+            print("n" in Path("old").read_text(), end=" ")
+            source = os.open("new", os.O_RDONLY)
+            fcntl.ioctl(os.open("old", os.O_WRONLY), {request_})
+            print("n" in Path("old").read_text(), flush=True)
+            """,
+            old="o" * MEGABYTE,
+            new="n" * MEGABYTE,
+        )
+        assert project.stop().stdout == project.run().stdout == "False True\n"
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path / "xfs"], check=True)
 
 
 #: Its files may be out of that account's reach, so all is loaded first.

@@ -75,3 +75,21 @@ def test_files_return_after_a_kill_in_the_commit(top, share):
         if done.returncode != KILLED:
             break
     assert step > 20
+
+
+#: The C library flushes its oldest stream last, after all that Tessel does at the exit.
+LAST_INSTANT = """
+import ctypes
+c = ctypes.CDLL(None); c.fopencookie.restype = ctypes.c_void_p
+class Functions(ctypes.Structure): _fields_ = [(name, ctypes.c_void_p) for name in "rwsc"]
+kill = Functions(w=ctypes.cast(c["raise"], ctypes.c_void_p))
+c.fputc(0, ctypes.c_void_p(c.fopencookie(9, b"w", kill)))
+"""
+
+
+def test_a_kill_in_the_last_instant_does_not_repeat_the_job(project):
+    project.write('open("rows", "a").write("+")', rows="")
+    project.run("--setup", LAST_INSTANT, status=KILLED)
+    assert "stopped as it ended" in project.refusal()
+    project.run("--fresh")
+    assert project.is_tidy() and project.read("rows") == "++"

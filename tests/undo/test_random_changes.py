@@ -99,3 +99,22 @@ def test_calls_that_cannot_fail_any_more_take_no_room(project):
     images, used, size = map(int, project.run().stdout.split())
     assert images <= 4 and used < size / 2
     assert project.read("parameters") == "1997"
+
+
+@pytest.mark.parametrize("then", ["", "open('input', 'a').write('+')", "os.remove('input')"])
+def test_a_removed_file_comes_back_with_one_link(project, then):
+    project.write(
+        f"""
+        print(Path("input").read_text(), flush=True)
+        run.mark(1)
+        os.remove("input")
+        run.undo_to(1)
+        print(os.stat("input").st_nlink, flush=True)
+        {then}
+        """,
+        input="first",
+    )
+    assert project.stop().stdout == project.stop().stdout == "first\n1\n"
+    if not then:
+        project.write(input="mended")
+        assert project.run().stdout == "mended\n1\n"

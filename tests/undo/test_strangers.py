@@ -8,7 +8,9 @@ from contextlib import closing
 
 import pytest
 
-from tessel.undo import survivors
+from tessel.undo import placeholder_for, survivors
+from tessel.undo.records import Head, Log
+from tests.undo.harness import NO_WATCHER
 
 CONVERT = """
 Path("tas").write_text(str(int(Path("tas").read_text()) - 273))
@@ -93,6 +95,12 @@ class TestAnInputThatTheJobConverted:
         beat = project.runs()[-1] / "beat"
         beat.touch()
         os.utime(beat, (time.time() - 60,) * 2)
+        Log(str(beat.with_name("log")))[Head.LEASE] -= 60 * 10**9
+        project.write(tas="310")
+        assert "so has someone else" in project.refusal()
+
+    def test_is_known_to_be_changed_just_after_a_kill_of_all(self, project):
+        project.stop("--setup", NO_WATCHER)
         project.write(tas="310")
         assert "so has someone else" in project.refusal()
 
@@ -343,3 +351,13 @@ def test_rows_that_a_reader_has_moved_into_a_database_are_not_added_twice(projec
     else:
         project.run()
     assert query("select * from t") == [(1,)]
+
+
+def test_another_jobs_placeholder_is_left_alone_at_the_seal(project):
+    script = "from tessel.undo import *\nos.symlink(placeholder_for(run.set_aside(path)), path)\n"
+    project.write(f"path = os.path.abspath('a')\n{script}{PAUSE}", a="a")
+    theirs = placeholder_for(f"{project.top}/.tessel-undo-0/other/run-0/aside/0")
+    stop_after(project, lambda: ((project / "a").unlink(), (project / "a").symlink_to(theirs)))
+    assert os.readlink(project / "a") == theirs
+    project.run("--discard")
+    assert project.saved() == [("a", "a")]

@@ -3,6 +3,7 @@
 
 #include "observer.h"
 
+#include <linux/fs.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
 
@@ -223,32 +224,38 @@ static void after_append(Call *call, long written) {
 
 /* Writes that are not seen one by one. */
 
-static void go_blind(Inode *inode, int file, long start, long end, long steps_start) {
-    char link[64];
+static __attribute__((noinline)) void check_source(const char *source) {
+    Site site;
+    if (!find_site(&site, AT_FDCWD, source, FOLLOW))
+        check_for_stranger(&site);
+}
+
+static void go_blind(Inode *inode, const char *source, long start, long end, long steps_start) {
     struct statx status;
     if (inode->is_known)
-        check_descriptor(file);
+        check_source(source);
     lose_sight(inode);
     inode->is_blind = true;
-    descriptor_link(file, link);
     if (stamp_of(LOG))
-        keep_bytes(LOG, inode, link, start, end);
-    if (!stamp_of(STEPS) || inode->born[STEPS] == stamp_of(STEPS) || describe(file, "", 0, &status))
+        keep_bytes(LOG, inode, source, start, end);
+    if (!stamp_of(STEPS) || inode->born[STEPS] == stamp_of(STEPS) || describe(AT_FDCWD, source, 0, &status))
         return;
     if ((end < (long)status.stx_size ? end : (long)status.stx_size) - steps_start > UNSEEN_STEP_BYTES)
         give_up(STEPS, -EFBIG, "");
     else
-        keep_bytes(STEPS, inode, link, steps_start, end);
+        keep_bytes(STEPS, inode, source, steps_start, end);
 }
 
 static void expect_range(int file, int flags, long start, long size, bool may_go_back) {
+    char link[64];
     Inode *inode = enter(file, &flags);
     if (!inode)
         return;
+    descriptor_link(file, link);
     if (flags & O_APPEND)
-        go_blind(inode, file, 0, 0, 0);
+        go_blind(inode, link, 0, 0, 0);
     else
-        go_blind(inode, file, start, sum(start, size), may_go_back ? start : RAW(lseek, file, 0, SEEK_CUR));
+        go_blind(inode, link, start, sum(start, size), may_go_back ? start : RAW(lseek, file, 0, SEEK_CUR));
     give_log_lock();
 }
 
@@ -265,15 +272,30 @@ void expect_unseen_writes(int file, bool may_go_back) {
     errno = error;
 }
 
-/* For a mapping that was made before the run. */
-void expect_mapped_writes(const char *path, long start, long size) {
+/* Returns the item that keeps a file which has lost its name. */
+static const char *item_with_inode(long number) {
+    const char *item = NULL;
+    for (long at = HEAD_BYTES; at < HEAD_BYTES + head->length;) {
+        const Record *record = record_at(at);
+        if (!record)
+            break;
+        if (record->kind == OLD_FILE && record->inode == number && record->state != REFUSED)
+            item = (char *)(record + 1) + record->path_bytes;
+        at += record->size;
+    }
+    return item;
+}
+
+/* For a mapping whose descriptor is not at hand. `number` is that of its inode. */
+void expect_mapped_writes(const char *path, long number, long start, long size) {
     Site site;
     if (!take_log_lock())
         return;
-    if (!find_site(&site, AT_FDCWD, path, FOLLOW) && site.is_tracked && S_ISREG(site.self.stx_mode)) {
-        inode_of(&site.self)->is_blind = true;
-        keep_bytes(LOG, inode_of(&site.self), site.path, start, sum(start, size));
-    }
+    bool is_named = !find_site(&site, AT_FDCWD, path, FOLLOW) && site.self.stx_mode;
+    bool is_kept = !is_named && record_at(HEAD_BYTES + head->length) &&
+                   (path = item_with_inode(number)) && !find_site(&site, AT_FDCWD, path, FOLLOW);
+    if ((is_named ? site.is_tracked : is_kept) && S_ISREG(site.self.stx_mode))
+        go_blind(inode_of(&site.self), site.path, start, sum(start, size), start);
     give_log_lock();
 }
 
@@ -307,8 +329,11 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
         return fail(EROFS);
     call->inode = inode;
     long start = offset_of_call(kind, with), size = size_of_call(kind, with);
-    if (kind->action == MAPS)
-        return go_blind(inode, call->at, start, sum(start, size), start), 0;
+    if (kind->action == MAPS) {
+        char link[64];
+        descriptor_link(call->at, link);
+        return go_blind(inode, link, start, sum(start, size), start), 0;
+    }
     if (kind->number == SYS_pwritev2 && with[kind->offset + 1] & RWF_APPEND)
         flags |= O_APPEND;
     if (flags & O_APPEND && kind->action <= WRITES_PARTS && start < 0) {
@@ -335,6 +360,17 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
     call->holds_lock = false;
     give_log_lock();
     return 0;
+}
+
+/* A reflink is a write. With no length, it reaches as far as its source does. */
+int before_cloning(Call *call, const long with[6]) {
+    struct file_clone_range range = {0};
+    if ((unsigned)with[1] == FICLONERANGE && with[2])
+        range = *(struct file_clone_range *)with[2];
+    else if ((unsigned)with[1] != FICLONE)
+        return 0;
+    long size = range.src_length ? (long)range.src_length : LONG_MAX;
+    return before_write(call, find_file_call(SYS_pwrite64), (long[6]){with[0], 0, size, range.dest_offset});
 }
 
 void after_write(Call *call, long result) {

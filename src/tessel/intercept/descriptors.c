@@ -10,6 +10,7 @@
 #include "observer.h"
 
 #include <aio.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/time.h>
@@ -131,9 +132,20 @@ void *mmap(void *address, size_t size, int protection, int flags, int file, off_
     long result = KERNEL(mmap, address, size, protection, flags, file, at);
     if (result == -1 && reclaim(file))
         result = KERNEL(mmap, address, size, protection, flags, file, at);
+    if (result != -1 && flags & MAP_SHARED && !(flags & MAP_ANONYMOUS) && is_observed() &&
+        RAW(fcntl, file, F_GETFL) & O_ACCMODE)
+        saw_shared_mapping(result, size);
     return (void *)result;
 }
 ALIAS(mmap64, mmap);
+
+int ioctl(int file, unsigned long request, ...) {
+    va_list rest;
+    va_start(rest, request);
+    void *argument = va_arg(rest, void *);
+    va_end(rest);
+    return KERNEL(ioctl, file, request, argument);
+}
 
 int fcntl(int file, int command, ...) {
     va_list rest;

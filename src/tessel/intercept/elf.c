@@ -1,6 +1,8 @@
 /* Telling from a program's file whether it will call this library. */
 #include "view.h"
 
+#include "observer.h"
+
 #include <elf.h>
 
 enum { MAX_SEGMENTS = 32 };
@@ -77,7 +79,8 @@ void inspect(const char *path, Program *program) {
         program->kind = SCRIPT;
         memcpy(program->text, head.text + 2, strcspn(head.text + 2, "\n"));
     } else if (!memcmp(head.text, ELFMAG, SELFMAG) &&
-               !is_followed(file, &head.header, program->text)) {
+               (!is_followed(file, &head.header, program->text) ||
+                (is_observed() && makes_own_calls(file, true)))) {
         program->kind = FOREIGN;
     }
     KERNEL(close, file);

@@ -32,6 +32,8 @@ class Head(enum.IntEnum):
     FORMAT = 10
     NOTES_GONE = 11
     OPEN_CALLS = 12
+    LEASE = 13
+    HASTE = 14
 
 
 def new_head() -> bytes:

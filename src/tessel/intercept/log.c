@@ -228,7 +228,7 @@ bool make_room(long error, int *tries) {
 
 long stamp_of(Log log) {
     long mark = own_mark >= 0 ? own_mark : head->mark;
-    return head->gave_up ? 0 : log == LOG ? 1 : mark ? mark + (shared->resets << 40) : 0;
+    return head->gave_up ? 0 : log == LOG ? 1 : mark ? mark + (shared->steps << 40) : 0;
 }
 
 static long mark_of(Log log) {
@@ -336,11 +336,11 @@ void *slot_for(Key key, size_t bytes) {
 }
 
 /* For `observer.py`. */
-void tessel_log_reset_steps(void) {
+long tessel_log_next_step(void) {
     if (!take_log_lock())
-        return;
-    shared->resets++;
-    if (!reach(STEPS, HEAD_BYTES))
-        ((Head *)newest[STEPS].start)->length = 0;
+        return 0;
+    shared->steps = (shared->steps + 1) % (1 << 23);
+    long length = reach(STEPS, HEAD_BYTES) ? 0 : ((Head *)newest[STEPS].start)->length;
     give_log_lock();
+    return length;
 }

@@ -85,18 +85,45 @@ static void keep_holder(Call *call, Log log, const Site *site) {
         sync_log();
 }
 
-/* A free name is about to be taken. The watcher syncs these records. */
+static bool lacks_record(Log log, const Site *site) {
+    return !is_new(&site->folder, log) && name_of(site)->made[log] != stamp_of(log);
+}
+
+/* Returns whether this is the folder's first new name. */
+static bool enter_folder(const Site *site) {
+    bool *is_entered = SLOT(bool, NOTE, IN_FOLDER, inode_of(&site->folder)->serial);
+    if (*is_entered)
+        return false;
+    add_record(LOG, IN_FOLDER, site->path, (Facts){.a = nanoseconds_of(site->folder.stx_mtime)});
+    return *is_entered = true;
+}
+
+/* A free name is about to be taken. */
 static void keep_absence(Call *call, Log log, const Site *site) {
-    if (is_new(&site->folder, log) || name_of(site)->made[log] == stamp_of(log))
+    if (!lacks_record(log, site))
         return;
-    bool *is_entered =
-        log == LOG ? SLOT(bool, NOTE, IN_FOLDER, inode_of(&site->folder)->serial) : NULL;
-    if (is_entered && !*is_entered) {
-        add_record(LOG, IN_FOLDER, site->path,
-                   (Facts){.a = nanoseconds_of(site->folder.stx_mtime)});
-        *is_entered = !sync_log();
-    }
+    /* An undo clears a name for the old file that had it, even with no record. */
+    bool matters = log == LOG && name_of(site)->holder != NO_HOLDER && !strstr(site->path, STORE_NAME);
+    bool is_first = matters && enter_folder(site);
     await_result(call, add_record(log, NEW_NAME, site->path, (Facts){0}));
+    if (is_first)
+        sync_log();
+    else if (matters)
+        secure_new_name(call);
+}
+
+/* For `observer.py`, which then syncs the log once for many. */
+void tessel_log_expect(const char *path) {
+    Site site;
+    if (!take_log_lock())
+        return;
+    if (!find_site(&site, AT_FDCWD, path, NO_FOLLOW) && site.is_tracked && !exists(&site) &&
+        !head->fenced && lacks_record(LOG, &site)) {
+        enter_folder(&site);
+        add_record(LOG, NEW_NAME, site.path, (Facts){0});
+        name_of(&site)->made[LOG] = stamp_of(LOG);
+    }
+    give_log_lock();
 }
 
 static void vacate(Call *call, const Site *site) {
@@ -112,13 +139,38 @@ static bool is_spared(const Site *site) {
     return inode && inode->is_spared && site->self.stx_nlink == 1 && is_new(&site->self, LOG);
 }
 
+static char *spared_path(char item[PATH_MAX + 80], const struct statx *self) {
+    sprintf(item, "%s/../calls/%llu-%llu-%ld", run_folder(), (unsigned long long)self->stx_ino,
+            (unsigned long long)self->stx_size, nanoseconds_of(self->stx_mtime));
+    return item;
+}
+
 /* If this fails, the call that made the file only has to run again. */
 static void spare(const Site *site) {
     char item[PATH_MAX + 80];
-    const struct statx *self = &site->self;
-    sprintf(item, "%s/../calls/%llu-%llu-%ld", run_folder(), (unsigned long long)self->stx_ino,
-            (unsigned long long)self->stx_size, nanoseconds_of(self->stx_mtime));
-    RAW(linkat, AT_FDCWD, site->path, AT_FDCWD, item, 0);
+    RAW(linkat, AT_FDCWD, site->path, AT_FDCWD, spared_path(item, &site->self), 0);
+}
+
+/* For `observer.py`. LOG is told that its item has moved to the path. */
+void tessel_log_welcome_back(const char *path, const char *item) {
+    char spared[PATH_MAX + 80];
+    Site site;
+    if (!take_log_lock())
+        return;
+    if (!find_site(&site, AT_FDCWD, path, NO_FOLLOW) && exists(&site)) {
+        RAW(unlinkat, AT_FDCWD, spared_path(spared, &site.self), 0);
+        inode_of(&site.self)->item[STEPS] = 0;
+        if (*item && !sync_folder_of(site.path)) {
+            Record *record = add_record(LOG, MOVED, item, (Facts){site.self.stx_ino, .other = path});
+            if (!sync_log() && !RAW(unlinkat, AT_FDCWD, item, 0) &&
+                !sync_folder_of(strcpy(spared, item))) {
+                record->state = MADE;
+                if (!strcmp(item, item_path(spared, inode_of(&site.self)->item[LOG])))
+                    inode_of(&site.self)->item[LOG] = 0;
+            }
+        }
+    }
+    give_log_lock();
 }
 
 /* The call is going to put something at a site, or with `is_removal` to take it away. */
@@ -164,6 +216,7 @@ int before_making(Call *call, int at, const char *path, bool is_link) {
         return 0;
     keep_name(call, &site, false);
     call->at = at, call->path = path, call->is_birth = !is_link, call->is_link = is_link;
+    remember_folder(site.path, 0); /* If it turns out to be one, it is likely to be used next. */
     return 0;
 }
 
@@ -208,11 +261,13 @@ static void keep_source(Call *call, Log log, const Site *from, const Site *to) {
     if (!to->is_tracked && !is_folder(from)) /* Nothing would see what becomes of it there. */
         return keep_holder(call, log, from);
     shared->has_moved_old[log] = stamp_of(log);
-    call->syncs |= log == LOG;
     await_result(call, add_record(log, MOVED, from->path,
                                   (Facts){from->self.stx_ino, is_own, .other = to->path}));
-    if (log == LOG)
+    const char *store = strstr(to->path, STORE_NAME);
+    if (log == LOG && !(store && strstr(store, "/aside/from-"))) { /* That path says where it was. */
+        call->syncs = true;
         sync_log();
+    }
 }
 
 static bool is_same_file(const Site *one, const Site *other) {
@@ -249,11 +304,15 @@ int before_rename(Call *call, int at, const char *path, int to_at, const char *t
     }
     note_use(&from, S_ISREG(from.self.stx_mode) ? READS : ASKS_LINK, false);
     note_use(&to, ASKS_LINK, false);
+    if (is_folder(&from))
+        remember_folder("", 0);
     if (own_call && is_folder(&from))
         add_record(CALLS, UNSEEN, from.path, (Facts){.other = "it is a folder that was renamed"});
     if (to.is_tracked) {
         keep_name(call, &to, false);
-        call->at = to_at, call->path = to_path, call->is_birth = !from.is_tracked;
+        call->at = to_at, call->is_birth = !from.is_tracked;
+        /* An old file may become another on an overlay. Nothing is to be learnt of a new one. */
+        call->path = from.is_tracked && is_new(&from.self, LOG) && !*call->records ? NULL : to_path;
         call->inode = from.is_tracked ? inode_of(&from.self) : NULL;
         if (call->is_birth && is_folder(&from))
             each_entry(from.path, meet_entry, from.path);
@@ -451,6 +510,8 @@ static Inode *welcome(Call *call, const struct statx *status) {
         EACH_UNDO_LOG(log)
             inode->born[log] = stamp_of(log);
     }
+    if (call->is_birth && S_ISDIR(status->stx_mode) && *shared->last_folder.path)
+        shared->last_folder.inode = status->stx_ino;
     inode->is_tracked = true;
     inode->rules = shared->rules;
     return inode;

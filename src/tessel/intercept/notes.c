@@ -4,6 +4,8 @@
 #include "observer.h"
 
 #include <arpa/inet.h>
+#include <gnu/lib-names.h>
+#include <link.h>
 #include <stddef.h>
 #include <sys/un.h>
 
@@ -204,6 +206,29 @@ void note_program(const char *path) {
         sync_log();
     }
     give_log_lock();
+}
+
+/* A resume looks in these for system calls that no hook has seen. */
+void note_library_file(const char *path) {
+    char whole[PATH_MAX];
+    const char *name = strrchr(path, '/');
+    if (!name || !strcmp(name + 1, LIBC_SO) || !strcmp(name + 1, LIBPTHREAD_SO) ||
+        !strcmp(name + 1, LD_SO) || !strcmp(path, library_path()) || !take_log_lock())
+        return;
+    if (spell_out(whole, AT_FDCWD, path) && is_first(LIBRARY, whole, 0))
+        add_record(LOG, LIBRARY, whole, (Facts){0});
+    give_log_lock();
+}
+
+static int note_loaded(struct dl_phdr_info *loaded, size_t size, void *context) {
+    return note_library_file(loaded->dlpi_name), 0;
+}
+
+THREADS_OWN bool has_loaded;
+
+void note_loaded_libraries(void) {
+    has_loaded = false;
+    dl_iterate_phdr(note_loaded, NULL);
 }
 
 void note_unseen(const char *path, const char *reason) {

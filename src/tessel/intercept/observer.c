@@ -83,6 +83,8 @@ int begin_call(Call *call, long number, const long with[6]) {
     const PathCall *path_call = file_call ? NULL : find_path_call(number);
     int error = errno, result = 0;
     *call = (Call){.tries = call->tries};
+    if (has_loaded)
+        note_loaded_libraries();
     if (file_call) {
         result = before_file_call(call, file_call, with);
     } else if (path_call) {
@@ -91,9 +93,13 @@ int begin_call(Call *call, long number, const long with[6]) {
         note_look(with[0], ".", LISTS);
     } else if (number == SYS_opendir) {
         note_look(call->wanted.at = with[0], call->wanted.path = (char *)with[1], LISTS);
+    } else if (number == SYS_ioctl) {
+        result = before_cloning(call, with);
     } else if (number == SYS_connect) {
         note_connection(call, with[0], (struct sockaddr *)with[1], with[2]);
     }
+    if (call->is_tracked && result == 0)
+        take_lease(call);
     errno = result < 0 ? errno : error;
     return result;
 }
@@ -204,6 +210,7 @@ void join_log(const char *address) {
 extern FILE *_IO_list_all;
 
 static void leave_if_paused(void) {
+    has_loaded = false; /* Another thread may have held the loader's lock. */
     if (log_pauses)
         close_logs();
 }
@@ -225,7 +232,7 @@ int tessel_log_attach(const char *run, const char *library) {
     static bool minds_forks;
     minds_forks = minds_forks || !pthread_atfork(NULL, NULL, leave_if_paused);
     own_call = 0;
-    is_script = may_hold_locks = true;
+    is_script = may_hold_locks = has_loaded = true;
     error = -open_logs(run, FIRST);
     if (!error && take_log_lock()) {
         exempt_output(STDOUT_FILENO);
@@ -239,11 +246,6 @@ int tessel_log_attach(const char *run, const char *library) {
 void tessel_log_adopt_streams(void) {
     for (FILE *stream = _IO_list_all; stream; stream = stream->_chain)
         expect_unseen_writes(stream->_fileno, true);
-}
-
-void tessel_log_adopt_mapping(const char *path, long start, long size) {
-    if (is_observed())
-        expect_mapped_writes(path, start, size);
 }
 
 /* For a process that belongs to no run, so that it can ask the next function. */
@@ -300,6 +302,15 @@ int tessel_log_sync(void) {
     int error = -sync_log();
     give_log_lock();
     return error;
+}
+
+bool tessel_log_is_new(const char *path) {
+    struct statx status;
+    if (describe(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, &status) || !take_log_lock())
+        return true;
+    bool is_own = is_new(&status, LOG);
+    give_log_lock();
+    return is_own;
 }
 
 void tessel_log_spare(const char *path) {

@@ -41,6 +41,7 @@ typedef struct {
     int64_t format;
     int64_t notes_gone; /* Whether GONE is wanted. */
     int64_t open_calls; /* The latest, while any runs. CALLS then also gets the uses of call 0. */
+    int64_t lease, haste; /* When those end, by the file system's clock. See `leases.c`. */
     _Alignas(1024) char unkept[HEAD_BYTES - 1024]; /* The path that made it give up. */
 } Head;
 
@@ -73,6 +74,7 @@ enum {
     LOOK = 'l',      /* How; then size and time, or in CALLS a digest and whether it is exempt. */
     WROTE = 'w',     /* Whether it only appends, -, whether it is exempt. */
     STARTED = 'x',   /* A program. */
+    LIBRARY = 'L',   /* One that was loaded. */
     UNSEEN = 'u',    /* The reason why the changes at a path, or by a program, are not known. */
     PRESENT = 'e',   /* It was only asked about, and was there. */
     CONNECTED = 'c', /* Whether by a program, whether by a later thread; the program. */
@@ -130,6 +132,7 @@ typedef struct {
     const char *path;
     bool is_birth, is_link;
     bool syncs; /* It takes a name from something that is old to LOG. */
+    bool is_hasty; /* It makes a name whose record is not yet on the disk. */
     Record *records[8];
     long *counters[2]; /* They say that a connection's records have been written. */
     Name *taken, *vacated;
@@ -224,7 +227,9 @@ Record *add_record(Log log, char kind, const char *path, Facts facts);
 Record *record_at(long offset);
 long offset_of(const Record *record);
 
-typedef enum { INODE, NAME, SIZE, BLOCK, DESCRIBED, APPENDS, NOTE, LISTENER, RULE, COUNTER } Topic;
+typedef enum {
+    INODE, NAME, SIZE, BLOCK, DESCRIBED, APPENDS, NOTE, LISTENER, RULE, COUNTER, SCANNED
+} Topic;
 typedef struct {
     Topic topic;
     uint64_t a, b, c;
@@ -236,8 +241,14 @@ uint64_t hash_text(const char *text);
 
 enum { MAX_STORES = 64 };
 typedef struct {
-    long serials, items, misses, resets, rules;
+    long serials, items, misses, steps, rules;
     long has_moved_old[2]; /* Stamps: something old may lie in a new folder. */
+    long lease_due, sync_ns, names_paid; /* For `leases.c`. */
+    bool is_hasty;
+    struct {
+        uint64_t inode;
+        char path[PATH_MAX];
+    } last_folder; /* Its real path, which is slow to ask for. */
     uid_t user;
     int stores;
     char store[MAX_STORES][PATH_MAX]; /* The first is the run's folder. */
@@ -249,6 +260,7 @@ int describe(int at, const char *path, int flags, struct statx *status);
 void descriptor_link(int descriptor, char link[64]);
 int find_site(Site *site, int at, const char *path, int following);
 bool is_tracked_path(const char *path);
+void remember_folder(const char *path, uint64_t inode);
 void add_rule(const char *prefix, bool is_tracked);
 Inode *find_inode(const struct statx *status);
 Inode *inode_of(const struct statx *status);
@@ -289,7 +301,8 @@ void lose_sight(Inode *inode);
 int before_write(Call *call, const FileCall *kind, const long with[6]);
 void after_write(Call *call, long result);
 void before_close(int file);
-void expect_mapped_writes(const char *path, long start, long size);
+void expect_mapped_writes(const char *path, long number, long start, long size);
+int before_cloning(Call *call, const long with[6]);
 void expect_any_writes(int file, int flags);
 void expect_unseen_range(int file, long start, long size);
 void expect_unseen_writes(int file, bool may_go_back);
@@ -303,11 +316,24 @@ void note_miss(int at, const char *path);
 void note_use(const Site *site, How how, bool only_appends);
 void note_write(int file);
 void note_program(const char *path);
+void note_library_file(const char *path);
+void note_loaded_libraries(void);
+extern THREADS_OWN bool has_loaded; /* Since this thread last called that. */
 void note_unseen(const char *path, const char *reason);
 void note_listener(int socket);
 void note_connection(Call *call, int socket, const struct sockaddr *address, socklen_t size);
 void after_connection(Call *call, bool is_refused);
 long sight_of(const char *path, How how, bool is_tracked);
+
+/* leases.c */
+void secure_new_name(Call *call);
+void take_lease(const Call *call);
+
+/* own_calls.c */
+bool makes_own_calls(int file, bool is_program);
+
+/* mappings.c */
+void saw_shared_mapping(long start, long size);
 
 /* observer.c */
 extern THREADS_OWN long childs_call;

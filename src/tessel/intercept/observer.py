@@ -12,8 +12,8 @@ from tessel.intercept.preload import loadable_name, loaded
 How = Literal["a", "k", "r", "l", "w"]
 
 _library = loaded()
-_library.tessel_log_sight.restype = ctypes.c_long
-for _name in "is_joined", "look_on", "has_changed":
+_library.tessel_log_sight.restype = _library.tessel_log_next_step.restype = ctypes.c_long
+for _name in "is_joined", "look_on", "has_changed", "makes_own_calls", "is_new":
     getattr(_library, f"tessel_log_{_name}").restype = ctypes.c_bool
 
 
@@ -40,12 +40,7 @@ def attach(run: str) -> None:
 def adopt() -> None:
     """Keep what may be written through the streams and mappings that the process already has."""
     _library.tessel_log_adopt_streams()
-    with open("/proc/self/maps", "rb") as maps:
-        rows = [line.rstrip(b"\n").split(maxsplit=5) for line in maps if b" rw-s " in line]
-    for span, _, offset, _, _, *path in rows:
-        start, end = (int(each, 16) for each in span.split(b"-"))
-        numbers = ctypes.c_long(int(offset, 16)), ctypes.c_long(end - start)
-        _library.tessel_log_adopt_mapping(b"".join(path), *numbers)
+    _library.tessel_log_adopt_mappings()
 
 
 def detach() -> None:
@@ -95,18 +90,36 @@ def sync() -> None:
         raise OSError(error, os.strerror(error))
 
 
+def expect(paths: Iterable[str]) -> None:
+    """Those of these names that are free are about to be taken. This takes one sync for all."""
+    for path in paths:
+        _library.tessel_log_expect(os.fsencode(path))
+    _library.tessel_log_sync()
+
+
 def set_mark(mark: int) -> None:
     """Give this thread's changes a mark of their own. With -1, they have the head's again."""
     _library.tessel_log_set_mark(ctypes.c_long(mark))
 
 
-def reset_steps() -> None:
-    _library.tessel_log_reset_steps()
+def next_step() -> int:
+    """Keep the next changes apart from the last, as a new mark does. Return their place."""
+    return int(_library.tessel_log_next_step())
+
+
+def welcome_back(path: str, item: str) -> None:
+    """A removed file is at a path again. Drop the other links that kept it, such as `item`."""
+    _library.tessel_log_welcome_back(os.fsencode(path), os.fsencode(item))
 
 
 def set_call(number: int) -> None:
     """Have the programs that this thread starts belong to a recorded call, or with 0 to none."""
     _library.tessel_log_set_call(ctypes.c_long(number))
+
+
+def is_new(path: str) -> bool:
+    """Whether this run has made a file, or keeps no originals any more."""
+    return bool(_library.tessel_log_is_new(os.fsencode(path)))
 
 
 def spare(path: str) -> None:
@@ -122,6 +135,11 @@ def look(path: str, how: How) -> None:
 def sight(path: str, how: How) -> int:
     """Return a digest of what such a look finds now, as recorded calls have it. 0 is nothing."""
     return int(_library.tessel_log_sight(os.fsencode(path), ord(how)))
+
+
+def makes_own_calls(library: str) -> bool:
+    """Whether its code can change a file by a system call that passes no hook."""
+    return bool(_library.tessel_log_makes_own_calls(os.fsencode(library)))
 
 
 def changed_by_others(run: str, paths: Iterable[str]) -> list[str]:

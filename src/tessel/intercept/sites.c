@@ -61,14 +61,36 @@ static long real_path(int own, char *path) {
     return *path == '/' ? length : -ENOENT;
 }
 
+void remember_folder(const char *path, uint64_t inode) {
+    strcpy(shared->last_folder.path, path);
+    shared->last_folder.inode = inode;
+}
+
+static bool is_last_folder(int own, const char *text, struct statx *status) {
+    struct statx known;
+    return !describe_own(own, text, 0, status) && status->stx_ino == shared->last_folder.inode &&
+           S_ISDIR(status->stx_mode) &&
+           !describe_own(AT_FDCWD, shared->last_folder.path, AT_SYMLINK_NOFOLLOW, &known) &&
+           known.stx_ino == status->stx_ino && known.stx_dev_major == status->stx_dev_major &&
+           known.stx_dev_minor == status->stx_dev_minor;
+}
+
 /* Takes `text` apart. */
 static int find_last_name(Site *site, int own, char *text) {
     for (size_t end = strlen(text); end > 1 && text[end - 1] == '/';)
         text[--end] = 0;
     char *slash = strrchr(text, '/'), *last = slash ? slash + 1 : text;
     bool is_folder = !*last || is_dots(last);
-    if (slash && slash > text && !is_folder)
+    if (slash && slash > text && !is_folder) {
         *slash = 0;
+        if (is_last_folder(own, text, &site->folder) &&
+            strlen(shared->last_folder.path) + strlen(last) + 2 <= PATH_MAX) {
+            *slash = '/';
+            strcpy(stpcpy(site->path, shared->last_folder.path), slash);
+            int error = describe_own(own, text, AT_SYMLINK_NOFOLLOW, &site->self);
+            return error == -ENOENT ? 0 : error;
+        }
+    }
     int folder = !slash && !is_folder ? own
                                       : RAW(openat, own, slash == text && !is_folder ? "/" : text,
                                             O_PATH | O_DIRECTORY | O_CLOEXEC);
@@ -77,9 +99,11 @@ static int find_last_name(Site *site, int own, char *text) {
     long length = real_path(folder, site->path), error = length < 0 ? length : 0;
     if (!error && length + strlen(last) + 2 > PATH_MAX)
         error = strlen(last) > NAME_MAX ? -ENAMETOOLONG : -EOVERFLOW;
-    if (!error && !is_folder)
-        strcpy(stpcpy(site->path + length, length > 1 ? "/" : ""), last);
     error = error ? error : describe_own(folder, is_folder ? ".." : "", 0, &site->folder);
+    if (!error && !is_folder) {
+        remember_folder(site->path, site->folder.stx_ino);
+        strcpy(stpcpy(site->path + length, length > 1 ? "/" : ""), last);
+    }
     if (!error)
         error = describe_own(folder, is_folder ? "" : last, AT_SYMLINK_NOFOLLOW, &site->self);
     if (folder != own)

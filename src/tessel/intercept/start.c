@@ -86,6 +86,8 @@ __attribute__((constructor)) static void before_main(int count, char **arguments
         run_foreign(path, arguments);
     }
     int error = errno;
+    if (is_observed())
+        note_loaded_libraries();
     if (is_observed() && own_call)
         note_look(AT_FDCWD, (char *)getauxval(AT_EXECFN), READS);
     if (is_viewing() || (is_observed() && own_call))
@@ -96,8 +98,10 @@ __attribute__((constructor)) static void before_main(int count, char **arguments
 static __attribute__((noinline)) const char *library_in_view(const char *path) {
     static __thread char *kept;
     Place place;
-    if (is_observed())
+    if (is_observed()) {
         redirect_libc();
+        note_library_file(path ? path : "");
+    }
     if (!path || !strchr(path, '/') || path[0] == '$' ||
         look(&place, AT_FDCWD, path, FOLLOW, LOADED) < 0)
         return path;
@@ -110,7 +114,11 @@ static __attribute__((noinline)) const char *library_in_view(const char *path) {
 }
 
 /* This must end in a jump: the loader finds the caller's run path from the return address. */
-void *dlopen(const char *path, int flags) { return NEXT(dlopen)(library_in_view(path), flags); }
+void *dlopen(const char *path, int flags) {
+    path = library_in_view(path);
+    has_loaded = true; /* The libraries that it needs are known at this thread's next call. */
+    return NEXT(dlopen)(path, flags);
+}
 
 /* AddressSanitizer would refuse to run behind a preloaded library. */
 const char *__asan_default_options(void) { return "verify_asan_link_order=0"; }

@@ -38,6 +38,13 @@ class With(NamedTuple):
     depth: int  #: Of the frame's value stack, whose top is then the manager's `__exit__`.
 
 
+class Cleanup(NamedTuple):
+    """A `finally` block, or the leaving of a `with`."""
+
+    lines: frozenset[int]
+    depth: int  #: As of a `With`, or 0.
+
+
 _BARE = Clause(frozenset({"BaseException"}), goes_on=True)
 
 
@@ -60,6 +67,12 @@ def _listing(code: CodeType) -> _Listing:
 
 def around(code: CodeType, offset: int) -> Iterator[Clause | With]:
     """Yield what an exception at this offset would meet in its own frame, in order."""
+    for start, depth in _handlers(code, offset):
+        yield from [With(depth)] if depth else _clauses(_listing(code), start)
+
+
+def _handlers(code: CodeType, offset: int) -> Iterator[tuple[int, int]]:
+    """Yield the first step of each, and its depth if it is a `with`."""
     if not code.co_exceptiontable:
         return
     listing, seen = _listing(code), set[int]()
@@ -67,12 +80,41 @@ def around(code: CodeType, offset: int) -> Iterator[Clause | With]:
         if (offset := entry.target) in seen:
             return
         seen.add(offset)
-        if listing.steps[at := listing.position[offset]].opname != "PUSH_EXC_INFO":
-            continue  # The interpreter's own tidying.
-        if listing.steps[at + 1].opname == "WITH_EXCEPT_START":
-            yield With(entry.depth)
-        else:
-            yield from _clauses(listing, at + 1)
+        # Any other is the interpreter's own tidying.
+        if listing.steps[at := listing.position[offset]].opname == "PUSH_EXC_INFO":
+            yield at + 1, entry.depth * (listing.steps[at + 1].opname == "WITH_EXCEPT_START")
+
+
+def cleanups_around(code: CodeType, offset: int) -> list[Cleanup]:
+    found = []
+    for start, depth in _handlers(code, offset):
+        listing = _listing(code)
+        if depth or not any(_clauses(listing, start)):
+            steps = (listing.steps[at] for at in ([start] if depth else _reachable(listing, start)))
+            lines = (step.positions and step.positions.lineno for step in steps)
+            found.append(Cleanup(frozenset(filter(None, lines)), depth))
+    return found
+
+
+@functools.lru_cache(maxsize=1024)
+def running(code: CodeType, offset: int) -> set[Cleanup]:
+    """Return the clean-ups that the instruction at this offset is a part of."""
+    if not code.co_exceptiontable:
+        return set()
+    listing = _listing(code)
+    step = listing.steps[at := _step_at(listing, offset)]
+    line = step.positions and step.positions.lineno
+    before = [each for each in listing.steps[max(at - 4, 0) : at] if each.opname != "PRECALL"]
+    is_exit = [(each.opname, each.argval) for each in before[-3:]] == [("LOAD_CONST", None)] * 3
+    found = (each for entry in listing.table for each in cleanups_around(code, entry.start))
+    return {each for each in found if line in each.lines and (is_exit or not each.depth)}
+
+
+@functools.lru_cache(maxsize=64)
+def cleans_up_after_yield(code: CodeType, line: int) -> bool:
+    """Say whether a generator comes to this line if it is closed."""
+    offsets = (step.offset for step in _listing(code).steps if step.opname == "YIELD_VALUE")
+    return any(line in each.lines for offset in offsets for each in cleanups_around(code, offset))
 
 
 def _clauses(listing: _Listing, start: int) -> Iterator[Clause]:

@@ -17,7 +17,8 @@ Terms
     leftover      What a run left at a path, and an undo has moved into the store.
 
 Invariants
-    1.  A before-image and its record are durable before the change is made.
+    1.  A before-image and its record are durable before the change is made. For `asides`, the
+        change is its own record.
     2.  A before-image or leftover lies on its file's own file system.
     3.  The index and the flag are durable before a run's first change, and the flag stays until
         the commit. A run that meets a flag or a token, and not that log, changes nothing.
@@ -61,6 +62,7 @@ from tessel.undo.jobs import Job
 from tessel.undo.neighbours import updated_by
 from tessel.undo.opening import adopt, begin, discard, folder_of, is_open, is_running
 from tessel.undo.running import Run
+from tessel.undo.steps import Unwritten
 
 __all__ = [
     "PLACEHOLDER",
@@ -68,6 +70,7 @@ __all__ = [
     "Job",
     "Refused",
     "Run",
+    "Unwritten",
     "adopt",
     "begin",
     "discard",

@@ -2,8 +2,11 @@
 
 That is an observed rename, so a resume needs nothing more. But a run that is killed would leave
 placeholders for the user to find, so its seal puts the files back.
+
+A file's place in the store spells its path. So the rename is its own record, and needs no sync.
 """
 
+import itertools
 import os
 import stat
 from contextlib import suppress
@@ -15,6 +18,8 @@ from tessel.undo.records import BEGUN, Kind, Record
 PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
 FOLDER = "aside"  #: The one folder in a store in which the observer tracks changes.
 LIST = "asides"  #: Of each path, and where its file went.
+SPENT = "spent"  #: A list of the files whose paths have got their outputs.
+_MIRROR = "from-"  # With a number, it stands for the root. The observer knows this name.
 FOLLOWED = "followed"  #: A list of the files that went back to a folder with a new name.
 
 
@@ -30,13 +35,47 @@ def is_placeholder(path: str) -> bool:
         return False
 
 
+def place_for(path: str, folder: str) -> str:
+    """Return a free place for a file, under a store's `FOLDER`."""
+    name = "folder-" if files.is_folder(path) else _MIRROR  # It would pass for a part of the way.
+    for number in itertools.count():
+        if not files.exists(item := f"{folder}/{name}{number}{path}"):
+            with suppress(FileExistsError, NotADirectoryError):
+                os.makedirs(os.path.dirname(item), exist_ok=True)
+                break
+    return item
+
+
+def log_unrecorded(run: LoggedRun) -> None:
+    """After a loss of power, give a record to each file whose rename has outlived its own."""
+    recorded = set[tuple[str, int]]()
+    for each in (record for record in run.records() if record.kind == Kind.MOVED):
+        recorded.discard((each.path, inode := 0 if run.is_copy else each.inode % 2**64))
+        recorded.add((each.other, inode))
+    folders = (f"{store}/{FOLDER}" for store in (run.folder, *run.other_stores()))
+    mirrors = [f"{f}/{name}" for f in folders for name in files.names_in(f) if _MIRROR in name]
+    lost = [
+        Record(Kind.MOVED, item[len(mirror) :], status.st_ino, other=item)
+        for mirror in mirrors
+        for item, status in files.walk(mirror)
+        if not stat.S_ISDIR(status.st_mode)
+        and (item, 0 if run.is_copy else status.st_ino) not in recorded
+    ]
+    for each in lost:
+        run.note(LIST, [each.path, each.other])
+    if lost:
+        run.log.append(lost)
+
+
 def put_back(run: LoggedRun) -> set[str]:
     """Do so after a run's end, as a change of that run. Return the paths that may have changed."""
     items = {run.relocate(path): run.relocate(item) for path, item in run.noted(LIST)}
     waiting = {
         path: status
         for path, item in items.items()
-        if (status := files.status_of(item)) and is_placeholder(path)
+        if (status := files.status_of(item))
+        and is_placeholder(path)
+        and run.relocate(os.readlink(path)).startswith(item)  # Or it is another job's.
     }
     if waiting:
         run.log.append(

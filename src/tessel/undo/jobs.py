@@ -154,13 +154,14 @@ class LoggedRun:
     def note(self, name: str, value: object) -> None:
         """Add to one of its lists, which need not survive a loss of power."""
         with open(f"{self.folder}/{name}", "a") as file:
-            print(json.dumps(value), file=file)
+            file.write(f"\n{json.dumps(value)}\n")  # A full disk may have torn the last line.
 
     def noted(self, name: str) -> list[Any]:
         found = []
-        with suppress(FileNotFoundError, ValueError), open(f"{self.folder}/{name}") as file:
-            for line in file:
-                found.append(json.loads(line))
+        with suppress(FileNotFoundError), open(f"{self.folder}/{name}", "rb") as file:
+            for line in filter(bytes.strip, file):
+                with suppress(ValueError):
+                    found.append(json.loads(line))
         return found
 
     def _own_stores(self) -> list[str]:

@@ -4,7 +4,6 @@ import ctypes
 import os
 import socket
 import struct
-import time
 from contextlib import suppress
 from os import lstat
 
@@ -38,10 +37,6 @@ def boot() -> str:
     with suppress(OSError), open("/proc/sys/kernel/random/boot_id") as file:
         return file.read().strip()
     return host()
-
-
-def booted_ns() -> int:
-    return time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
 
 
 def cache_of(folder: str) -> str:

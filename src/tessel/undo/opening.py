@@ -10,6 +10,7 @@ from tessel.undo import (
     files,
     finding,
     flags,
+    last_words,
     leftovers,
     machines,
     neighbours,
@@ -61,6 +62,7 @@ def begin(
             run = Run(logged, notify, choice)
             for path in exempt:
                 run.exempt(path)
+            last_words.listen(logged)
             watcher.start(logged)
         except BaseException:
             observer.detach()

@@ -5,6 +5,7 @@ import stat
 from bisect import bisect
 from collections.abc import Iterator, Sequence
 
+from tessel.intercept import observer
 from tessel.undo import files, looks, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import EXEMPT, LoggedRun
@@ -22,6 +23,11 @@ _CHOICES = (
 def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
     """Say what an undo cannot reach, and refuse where repeating it may do harm."""
     records = run.records()
+    if seal.is_by_times and (own := set(filter(files.is_file, seal.contents()))):
+        notify(
+            f"the last run's machine was lost, so all changes of {named(own)} until then count as"
+            " that run's, and are undone"
+        )
     launchers = [
         each.path
         for each in records
@@ -30,9 +36,12 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
     unseen = launchers + [each.path for each in records if each.kind == Kind.UNSEEN]
     # A unix socket leads to a service of this machine, such as the one that names accounts.
     remote = [e for e in records if e.kind == Kind.CONNECT and not e.path.startswith(("/", "@"))]
-    if writers := unseen + [each.other for each in remote if each.a]:
-        started = f"the stopped run started {os.path.basename(writers[0])}"
-        odd = set(_unexplained(run, records, seal, is_open_ended=bool(unseen)))
+    loaded = (each.path for each in records if each.kind == Kind.LIBRARY)
+    libraries = list(filter(observer.makes_own_calls, loaded))
+    if writers := unseen + [each.other for each in remote if each.a] + libraries:
+        verb = "loaded" if writers[0] in libraries else "started"
+        started = f"the stopped run {verb} {os.path.basename(writers[0])}"
+        odd = set(_unexplained(run, records, seal, is_open_ended=bool(unseen) or seal.is_late))
         if odd and not choice.undo:
             raise Refused(
                 f"{started}, whose work Tessel cannot see, and {named(odd)} changed with no record."

@@ -37,6 +37,7 @@ class Kind(StrEnum):
     PRESENT = "e"  #: It is old, and was only asked about.
     CONNECT = "c"  #: The program `other` connected to this address. `a`: it is not the script.
     PROGRAM = "x"  #: This program was started.
+    LIBRARY = "L"  #: This library was loaded.
     UNSEEN = "u"  #: This program ran unobserved.
     LINK = "h"  #: A hard link was made, to `other`.
     STORE = "S"  #: This folder holds before-images, on another file system.

@@ -7,7 +7,7 @@ folder must go, and which bytes and modes it must get. Nothing on disk is change
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from tessel.undo import files, stores
@@ -75,15 +75,25 @@ class _Missing:
 
 class Rewound:
     def __init__(
-        self, records: Sequence[Record], kept: Iterable[str] = (), *, is_copy: bool = False
+        self,
+        records: Sequence[Record],
+        kept: Iterable[str] = (),
+        *,
+        kept_before: Mapping[int, Iterable[str]] = {},
+        is_copy: bool = False,
     ) -> None:
-        """`kept` are paths that stay as they are. In a copy, inodes mean nothing."""
+        """`kept` are paths that stay as they are. In a copy, inodes mean nothing.
+
+        Those in `kept_before` go back only to that place among the records.
+        """
+        self.passed_over: list[Record] = []  #: For the sake of those.
         self._missing = _Missing()
         self.lost: dict[str, str] = {}  #: Before-images that are missing, by path.
         self.unused: list[str] = []  #: Those whose change never came about.
         self._root, self._kept, self._is_copy = Node("/"), set(kept), is_copy
         self._above_kept = {each for path in self._kept for each in files.upwards(path)}
         self._place = 0  # In the log.
+        self._cleared: dict[str, Node] = {}  # What was at each new name.
         self._touched: dict[Node, None] = {}
         self._blocks: dict[str, list[Block]] = defaultdict(list)
         for record in records:
@@ -91,7 +101,11 @@ class Rewound:
                 self._blocks[record.other].append((record.other, record.a, record.a + record.b))
         for place, record in reversed(list(enumerate(records))):
             self._place = place
-            if (step := _STEPS.get(record.kind)) and not self._is_kept(record):
+            if place + 1 in kept_before:
+                self._keep(set(kept_before[place + 1]))
+            if (step := _STEPS.get(record.kind)) and self._is_kept(record):
+                self.passed_over.append(record)
+            elif step:
                 step(self, record)
         self._settle(self._root, "")
         self._sum_up()
@@ -102,6 +116,9 @@ class Rewound:
     def coming(self) -> dict[str, Node]:
         """Return what the undo brings to each path."""
         return {node.then: node for node in self.nodes if node.then and node.must_move}
+
+    def keeps(self, path: str) -> bool:
+        return files.is_within(path, self._kept)
 
     def leave(self, paths: Container[str]) -> None:
         """Make no leftovers of what is at these paths, unless it is in the way."""
@@ -123,6 +140,8 @@ class Rewound:
     def _new(self, record: Record) -> None:
         """What came in with a new folder is the run's own, though the observer took it for old."""
         self._missing.take(record.path)
+        if node := self._find(record.path):
+            self._cleared[record.path] = node
         self._clear(record.path)
 
     def _old(self, record: Record) -> None:
@@ -130,9 +149,9 @@ class Rewound:
         is_unchanged = present and not self._is_copy and present.has_inode(record)
         if is_unchanged and present and present.now == record.path and not record.c:
             self.unused += [record.other] if image else []
-        elif image and (node := self._find(record.other)):  # It may have been written there.
+        elif node := self._find(record.other):  # It may have been written there, or have come back.
             self._take(record.other)
-            node.home = None
+            node.home = None if node.now == record.other else node.home
             self._put(record.path, node)
         elif record.state == DONE:
             self.lost[record.path] = record.other
@@ -143,6 +162,12 @@ class Rewound:
             self._put(record.path, Node(""))
 
     def _moved(self, record: Record) -> None:
+        cleared = self._cleared.pop(record.path, None)
+        is_aside = stores.is_inside(record.other) and not (
+            self._is_copy or self._find(record.other)
+        )
+        if is_aside and cleared and cleared.has_inode(record):
+            self._put(record.path, cleared)  # A loss of power has undone its placeholder too.
         source, target = self._find(record.path), self._find(record.other)
         if self._is_copy:
             was_made = record.state == DONE or not source
@@ -203,9 +228,12 @@ class Rewound:
         else:
             inside = (path for path in self._kept if path.startswith(record.other + "/"))
             added = {record.path + path[len(record.other) :] for path in inside}
-        self._kept |= added
-        self._above_kept.update(each for path in added for each in files.upwards(path))
+        self._keep(added)
         return is_kept
+
+    def _keep(self, paths: set[str]) -> None:
+        self._kept |= paths
+        self._above_kept.update(each for path in paths for each in files.upwards(path))
 
     def _find(self, path: str) -> Node | None:
         node: Node | None = self._root

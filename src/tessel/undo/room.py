@@ -9,7 +9,7 @@ import errno
 import os
 from contextlib import suppress
 
-from tessel.undo import files
+from tessel.undo import asides, files
 from tessel.undo.jobs import LoggedRun, State
 from tessel.undo.records import Head
 from tessel.wire.removal import discard_folder
@@ -29,6 +29,8 @@ def tend(run: LoggedRun) -> None:
         run.log[Head.STEPS_LOST] = _ALL
         for folder in _image_folders(run):
             _empty(folder)
+        for item in filter(files.exists, run.noted(asides.SPENT)):
+            os.unlink(item)
     if is_asked:
         run.log[Head.MADE_ROOM] = wanted
 
@@ -44,10 +46,13 @@ def explain(run: LoggedRun) -> str:
 def _make_room(run: LoggedRun) -> None:
     kept = [each for each in run.index.logged() if each.entry.state == State.KEPT]
     spare = [f"{run.index.folder}/{RECORDED}", *(f for each in kept for f in _image_folders(each))]
-    if held := [folder for folder in spare if _bytes_in(folder)]:
+    spent = [item for each in kept for item in each.noted(asides.SPENT) if files.exists(item)]
+    if (held := [folder for folder in spare if _bytes_in(folder)]) or spent:
         for folder in held:
             _empty(folder)
-    elif not run.log[Head.GAVE_UP] and any(map(_is_burden, _image_folders(run))):
+        for item in spent:
+            os.unlink(item)
+    elif not run.log[Head.GAVE_UP] and any(_is_burden(run, each) for each in _image_folders(run)):
         run.log[Head.GAVE_UP] = errno.ENOSPC
         run.log.sync()
 
@@ -56,8 +61,11 @@ def _image_folders(run: LoggedRun) -> list[str]:
     return [f"{store}/items" for store in (run.folder, *run.other_stores())]
 
 
-def _is_burden(folder: str) -> bool:
-    return files.is_folder(folder) and _bytes_in(folder) >= _reserve(folder)
+def _is_burden(run: LoggedRun, folder: str) -> bool:
+    store = os.path.dirname(folder)
+    spent = (files.status_of(item) for item in run.noted(asides.SPENT) if item.startswith(store))
+    held = _bytes_in(folder) + sum(status.st_blocks * 512 for status in spent if status)
+    return files.is_folder(store) and held >= _reserve(store)
 
 
 def _reserve(folder: str) -> int:

@@ -45,11 +45,13 @@ class Appends:
         """Return the run's rows. If some appends were unseen, that is all from its first on."""
         assert node.status
         start = node.size.a if node.size else 0
-        if (end := self._end(node)) < 0:
-            return gaps([], start, node.status.st_size)
         record = node.size or node.rows
-        assert record
-        return gaps(self._theirs[record.inode], start, min(end, node.status.st_size))
+        return self.own_between(record.inode if record else -1, start, node.status.st_size)
+
+    def own_between(self, inode: int, start: int, stop: int) -> list[Span]:
+        if (latest := self._latest.get(inode)) is None or latest.a < 0:
+            return gaps([], start, stop)
+        return gaps(self._theirs[inode], start, min(latest.a, stop))
 
     def _end(self, node: Node) -> int:
         record = node.size or node.rows

@@ -1,10 +1,9 @@
 """A live run: what the script's process tells the transaction, and how it ends it."""
 
-import itertools
 import mmap
 import os
 import threading
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import wraps
 from importlib.machinery import FileFinder
@@ -31,7 +30,8 @@ from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.earlier import doubts
 from tessel.undo.jobs import EXEMPT, LoggedRun, State, locked
 from tessel.undo.records import CHANGES, DESTRUCTIVE, IS_AHEAD, Head, Kind
-from tessel.undo.steps import Steps
+from tessel.undo.saving import Saver
+from tessel.undo.steps import Stays, Steps, Unwritten
 
 ENDING = "ending"  #: Begins the name of a file that stays from a commit until its process exits.
 _AGAIN = 99  # The status by which a script asks a batch system to submit it again.
@@ -53,7 +53,7 @@ class Run:
         self.is_resumed, self.began_ns = logged.entry.number > 0, logged.entry.began_ns
         with open(logged.log.file, "r+b") as log:
             self._head = memoryview(mmap.mmap(log.fileno(), HEAD_BYTES)).cast("q")
-        self._steps, self._numbers = Steps(logged, notify), itertools.count()
+        self._steps = Steps(logged, notify)
         self._lock, self._removed = threading.Lock(), set[str]()
         plans = [plan for _, plan in leftovers.undone_plans(logged.index)]
         self._slots = [{move.now: move.slot for move in plan.leftovers()} for plan in plans]
@@ -162,13 +162,27 @@ class Run:
         with observer.paused(), self._lock:
             self._steps.release(mark)
 
-    def undo_to(self, mark: int, until: int | None = None, spare: Collection[str] = ()) -> None:
-        """Undo the changes that have this mark or a later one.
+    def undo_to(
+        self,
+        mark: int,
+        stays: Stays = lambda place, mark, path: False,
+        spare: Collection[str] = (),
+        unwritten: Mapping[str, Unwritten] = {},
+    ) -> set[str]:
+        """Undo the changes that have this mark or a later one, but for those to the files `spare`.
 
-        Those from `until` on stay, with all of each file that they touch. So do the files `spare`.
+        Return the paths that could not go back without losing a change that `stays`.
         """
         with self._lock, self.acting_for(0):
-            self._steps.undo(mark, until, spare)
+            return self._steps.undo(mark, stays, spare, unwritten)
+
+    def save_copies(self, paths: Iterable[str]) -> None:
+        """Save what these files hold now, for good."""
+        with observer.paused():
+            saver = Saver(self._index.id)
+            for path in paths:
+                saver.save_copy(path, path, stores.root_of(self.folder))
+            saver.report(self._notify, "the unfinished text of")
 
     def set_pending(self, is_pending: bool) -> None:
         """Say whether the script has changed files while earlier tasks' were not on disk."""
@@ -180,11 +194,16 @@ class Run:
 
     def set_aside(self, path: str) -> str:
         """Move what is at a path into the store, as an observed change. Return where it is."""
-        item = f"{self._folder_near(path, asides.FOLDER)}/{next(self._numbers)}"
         with observer.paused():
+            item = asides.place_for(path, self._folder_near(path, asides.FOLDER))
             self._logged.note(asides.LIST, [path, item])
         os.rename(path, item)
         return item
+
+    def note_spent(self, item: str) -> None:
+        """A file that was set aside is now only a before-image, which a full disk may free."""
+        with observer.paused():
+            self._logged.note(asides.SPENT, item)
 
     def prepare_commit(self) -> None:
         """Refuse to finish a run that has missed an earlier one's work, and put that work back.

@@ -1,26 +1,25 @@
 """The seal: how the paths that a run changed were when its last process had gone.
 
-The watcher makes it at once. If that died with the run, the next run makes it late, and takes for
-a stranger's whatever has changed since the watcher's last sign of life.
+The watcher makes it at once. If that died with the run, the next run makes it late. It leaves out
+what has changed since both the watcher's last beat and the run's lease: see `intercept/leases.c`.
 """
 
 import os
 import stat
-import tempfile
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field
+from functools import cache, partial
 from os import lstat, stat_result
+from pathlib import Path
 from typing import NamedTuple
 
 from tessel.intercept import observer
 from tessel.undo import asides, files, machines, rows, stores
 from tessel.undo.jobs import LoggedRun
-from tessel.undo.records import Kind, Look, Record, changed_paths
+from tessel.undo.records import Head, Kind, Look, Record, changed_paths
 from tessel.undo.rewinding import Node, Rewound
 
 BEAT_SECONDS = 1.0
-_SLACK_NS = int(2e9 * BEAT_SECONDS)  # How long a run may have outlived the last beat.
-_LONGEST_STALL_NS = 60 * 10**9
 _TICK_NS = 20_000_000  # File systems' clocks are this coarse.
 _MOST_HASHED_BYTES, _LARGEST_HASHED = 256 << 20, 16 << 20
 
@@ -56,11 +55,12 @@ class Seal:
     paths: dict[str, Sealed] = field(default_factory=dict)
     own_rows: dict[str, list[rows.Rows]] = field(default_factory=dict)
     unchanged: list[str] = field(default_factory=list)  #: Files whose bytes are the originals.
-    unlogged: list[str] = field(default_factory=list)  #: New names whose records were lost.
-    doubtful: list[str] = field(default_factory=list)  #: These may be such, or a stranger's.
+    unlogged: list[str] = field(default_factory=list)
+    doubtful: list[str] = field(default_factory=list)  #: Their records may be lost, or never were.
     removed: list[str] = field(default_factory=list)  #: By a stranger, while the run was alive.
     vacant: list[str] = field(default_factory=list)  #: New names that it has removed again.
     is_late: bool = False
+    is_by_times: bool = False  #: How the run had left each file was lost with its machine.
 
     def contents(self) -> dict[str, tuple[int, str]]:
         own = (path for path in self.paths if not stores.is_inside(path))
@@ -88,20 +88,25 @@ def save(run: LoggedRun, seal: Seal) -> None:
 
 def make(run: LoggedRun) -> Seal:
     ended = files.status_of(f"{run.folder}/ended")
-    end = ended.st_mtime_ns if ended else _latest_end(run)
+    end = ended.st_mtime_ns if ended else max(_last_beat(run), run.log[Head.LEASE])
+    if has_lost_writes := run.entry.cache != machines.cache_of(run.folder):
+        asides.log_unrecorded(run)
     restored = asides.put_back(run)
     seal = Seal(run.index.directory, run.index.folder, end, run.log.whole_bytes())
     seal.is_late, records = not ended, run.records()
-    has_lost_writes = run.entry.cache != machines.cache_of(run.folder)
     if has_lost_writes:
+        seal.is_by_times = True
         _find_unlogged(run, records, seal)
     device, appends, room = lstat(run.folder).st_dev, rows.Appends(records), _MOST_HASHED_BYTES
+    lead_of = cache(partial(_lead_of, run))
 
     def is_strangers(path: str, status: stat_result) -> bool:
         if stores.is_inside(path) or files.is_within(path, restored):
             return False
         changed = status.st_mtime_ns if run.is_copy else status.st_ctime_ns
-        return changed > end + (status.st_dev != device) * _SLACK_NS  # That has its own clock.
+        with suppress(OSError):
+            changed -= lead_of(run.store_near(path)) if status.st_dev != device else 0
+        return changed > end
 
     model = Rewound(records + as_new(seal.unlogged), is_copy=run.is_copy)
     found = {node: subjects(node) for node in model.nodes}
@@ -170,35 +175,37 @@ def _last_beat(run: LoggedRun) -> int:
     return beat.st_mtime_ns if beat else run.entry.began_ns
 
 
-def _latest_end(run: LoggedRun) -> int:
-    end = _last_beat(run) + _SLACK_NS
-    if run.entry.host == machines.host() and not run.entry.cache.startswith(machines.boot()):
-        # A failing disk may have held the beats up. Nobody here changed files until the boot.
-        return min(max(end, machines.booted_ns()), end + _LONGEST_STALL_NS)
-    return end
+def _lead_of(run: LoggedRun, store: str) -> int:
+    """Return by how much the clock of another of its stores is ahead of the log's."""
+
+    def time_in(folder: str) -> int:
+        (clock := Path(folder, "clock")).touch()
+        return lstat(clock).st_mtime_ns
+
+    before, other, after = map(time_in, (run.folder, store, run.folder))
+    return 0 if before - _TICK_NS <= other <= after else other - before + _TICK_NS
 
 
 def _find_unlogged(run: LoggedRun, records: list[Record], seal: Seal) -> None:
-    """New names are synced only with each beat, so look for those that came after the last."""
+    """A name can lack its record only if it was made in haste, and since the last beat."""
+    since, until = max(_last_beat(run) - _TICK_NS, run.entry.began_ns), run.log[Head.HASTE]
+    if until < since:
+        return
     known = changed_paths(records) | {run.relocate(run.entry.script)}
     known |= {each.path for each in records if each.kind == Kind.LOOK and each.a == Look.READ}
-    since = max(_last_beat(run) - _TICK_NS, run.entry.began_ns)
+    own = lstat(run.folder)
     for folder in {os.path.dirname(each.path) for each in records if each.kind == Kind.INSIDE}:
-        if _is_everyones(folder) and folder != run.index.directory:
-            continue
+        lead = 0
+        if files.is_folder(folder) and lstat(folder).st_dev != own.st_dev:
+            lead = _lead_of(run, run.store_near(f"{folder}/"))
         for path in (f"{folder}/{name}" for name in files.names_in(folder)):
             if path in known or stores.is_inside(path) or not (status := files.status_of(path)):
                 continue
             birth = 0 if run.is_copy else machines.birth_of(path)
-            if since <= (birth or status.st_mtime_ns) <= seal.ended_ns:
-                (seal.unlogged if birth else seal.doubtful).append(path)
-
-
-def _is_everyones(folder: str) -> bool:
-    """In a folder for temporary files, a name's age says nothing of who made it."""
-    status = files.status_of(folder)
-    is_sticky = bool(status and status.st_mode & stat.S_ISVTX)
-    return is_sticky or folder == os.path.realpath(tempfile.gettempdir())
+            changed = status.st_mtime_ns if run.is_copy else status.st_ctime_ns
+            is_of_then = since <= birth - lead <= until if birth else since <= changed - lead
+            if is_of_then and status.st_uid in (own.st_uid, os.geteuid()):
+                seal.doubtful.append(path)
 
 
 def _digest_of(path: str, status: stat_result) -> str:

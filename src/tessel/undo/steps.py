@@ -6,18 +6,31 @@ first log covers it as it does any other, and it needs no recovery of its own.
 """
 
 import itertools
-from collections.abc import Collection
+import os
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 from tessel.intercept import observer
-from tessel.undo import applying, asides, plans, rows
+from tessel.undo import applying, asides, files, plans, rows
 from tessel.undo.choices import Notify
 from tessel.undo.jobs import LoggedRun
-from tessel.undo.records import FAILED, Head, Kind, Log, changed_paths
+from tessel.undo.records import FAILED, Head, Kind, Log, Record, changed_paths
 from tessel.undo.rewinding import Rewound
 from tessel.undo.saving import Saver
 
 _DROPPED_BYTES = 1 << 18  # Of records, at a time.
+
+#: Says whether a change stays, from its place in the log, its mark and its path.
+Stays = Callable[[int, int, str], bool]
+
+
+class Unwritten(NamedTuple):
+    """What an open file had in its buffer at a mark."""
+
+    offset: int  #: Or -1 if it appends.
+    text: bytes
+    carried: int = 0  #: How many bytes it had there as the changes that stay began.
 
 
 class Steps:
@@ -40,18 +53,22 @@ class Steps:
         if self._released // _DROPPED_BYTES > before // _DROPPED_BYTES:
             self._log.drop(self._released)
 
-    def undo(self, mark: int, until: int | None, spare: Collection[str]) -> None:
+    def undo(
+        self, mark: int, stays: Stays, spare: Collection[str], unwritten: Mapping[str, Unwritten]
+    ) -> set[str]:
+        """Return the paths that keep a change which should have gone."""
         found = self._log.scan(self._released)
         found = ((r, end) for r, end in found if r.mark >= mark and end not in self._undone)
         later = {end: record for record, end in found if record.state != FAILED}
-        going = {end: r for end, r in later.items() if until is None or r.mark < until}
-        kept = {*spare, *changed_paths(r for end, r in later.items() if end not in going)}
-        model = Rewound(list(going.values()), kept)
+        whole = self._run.log.records()
+        appends = rows.Appends(whole)
+        with observer.paused():
+            parts = _Parts(later, stays, unwritten, appends)
+        model = Rewound(list(parts.going.values()), spare, kept_before=parts.kept_before)
         if self._run.log[Head.STEPS_LOST] >= mark or self._run.log[Head.GAVE_UP] or model.lost:
             self._notify("the script's changes after the call that failed stay, for lack of room")
-            return
-        self._undone.update(going)
-        appends = rows.Appends(self._run.log.records())
+            return set()
+        self._undone.update(parts.going)
         own = {n.now: appends.own(n) for n in model.nodes if n.size and rows.is_appended(n)}
         name = f"{asides.FOLDER}/back-{next(self._numbers)}"
         with observer.paused():
@@ -60,3 +77,81 @@ class Steps:
         for phase in applying.Steps(plan, saver := Saver(self._run.index.id)).forwards():
             phase()
         saver.report(self._notify)
+        _drop_second_links(plan, parts.going.values(), whole)
+        for path, (offset, text, _) in unwritten.items():
+            if text and not model.keeps(path) and files.is_file(path):
+                with open(path, "ab" if offset < 0 else "r+b") as file:
+                    file.seek(max(offset, 0))
+                    file.write(text)
+        for path, text in parts.added:
+            if text and not model.keeps(path):
+                os.makedirs(os.path.dirname(path), exist_ok=True)
+                with open(path, "ab") as file:
+                    file.write(text)
+        return set(filter(files.exists, changed_paths(model.passed_over)))
+
+
+class _Parts:
+    """Sorts some records into those that go and those that stay."""
+
+    def __init__(
+        self,
+        records: dict[int, Record],
+        stays: Stays,
+        unwritten: Mapping[str, Unwritten],
+        appends: rows.Appends,
+    ) -> None:
+        self.going: dict[int, Record] = {}
+        #: By a count of those: the paths of a change that stays, which rests on all before it.
+        self.kept_before: dict[int, set[str]] = {}
+        #: An append rests on nothing. So it goes too, and is then made again.
+        self.added: list[tuple[str, bytes]] = []
+        growth, mixed = _growth(records), set(unwritten)
+        carried = {path: each.carried for path, each in unwritten.items()}
+        for end, record in records.items():
+            path = record.path
+            if record.kind == Kind.BLOCK or not stays(end, record.mark, path):
+                self.going[end] = record
+                mixed |= changed_paths([record])
+            elif end in growth and path in mixed:
+                self.going[end] = record
+                spans = appends.own_between(record.inode, record.a, growth[end])
+                text = b"".join(chunk for span in spans for chunk in files.read(path, *span))
+                skipped = carried.get(path, 0)
+                carried[path] = max(skipped - len(text), 0)
+                self.added.append((path, text[skipped:]))
+            else:
+                paths = (
+                    changed_paths([record]) | {record.other} if record.kind in _PAIRS else {path}
+                )
+                self.kept_before.setdefault(len(self.going), set()).update(paths)
+
+
+_PAIRS = Kind.MOVED, Kind.LINK
+
+
+def _growth(records: dict[int, Record]) -> dict[int, int]:
+    """Return the size that each change left, if that file has only grown from then on."""
+    overwritten = {each.other for each in records.values() if each.kind == Kind.BLOCK}
+    sizes: dict[int, int] = {}  # By inode, or -1.
+    found = {}
+    for end, record in reversed(records.items()):
+        if record.kind != Kind.SIZE:
+            continue
+        status = files.status_of(record.path)
+        is_there = status and status.st_ino == record.inode % 2**64
+        size = sizes.get(record.inode, status.st_size) if status and is_there else -1
+        has_grown = size >= record.a and record.other not in overwritten
+        sizes[record.inode] = record.a if has_grown else -1
+        if has_grown:
+            found[end] = size
+    return found
+
+
+def _drop_second_links(plan: plans.Plan, steps: Collection[Record], whole: list[Record]) -> None:
+    """Both logs keep a removed file by a link. Once it is back, the first log's must go too."""
+    items = {(e.path, e.inode, e.mark): e.other for e in whole if e.kind == Kind.OLD and not e.c}
+    twins = {e.other: items.get((e.path, e.inode, e.mark), "") for e in steps if e.kind == Kind.OLD}
+    for move in plan.moves:
+        if move.then and move.slot in twins:
+            observer.welcome_back(move.then, twins[move.slot])

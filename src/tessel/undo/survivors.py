@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from tessel.undo import files, machines, seals
+from tessel.undo import files, last_words, machines, seals
 from tessel.undo.choices import Notify, Refused
 from tessel.undo.jobs import LoggedRun, try_lock
 from tessel.undo.records import Head
@@ -49,7 +49,10 @@ def end(run: LoggedRun, notify: Notify) -> None:
         if is_alive(run):
             pids = ", ".join(map(str, holders(alive, found)))
             where = f"process {pids}" if pids else f"on {run.entry.host}"
-            notify(f"ending what is still alive of this job's last run ({where})")
+            asked = last_words.ask_for(run, holders(alive, found))
+            has_flushed = asked and _wait(lambda: not holders(alive, asked), _PATIENCE_SECONDS)
+            loss = "" if has_flushed else ". What that has not flushed to its files is lost"
+            notify(f"ending what is still alive of this job's last run ({where}){loss}")
         Path(run.folder, TAKEN).touch()
         if any(map(_is_paused, holders(watch))):  # It could not tell the run's changes from yours.
             kill(watch)

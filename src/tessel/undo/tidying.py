@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tessel.intercept.layout import HEAD_BYTES
+from tessel.intercept.preload import loaded
 from tessel.undo import files, flags, stores
 from tessel.undo.jobs import Index, Job, LoggedRun, locked
 from tessel.undo.records import Head, Kind
@@ -69,13 +70,6 @@ def remove_if_unused(folder: str) -> None:
         _remove_if_empty(folder)
 
 
-def remove_at_exit(file: str) -> None:
-    """Remove the last file of a job's store, and the store, as this process's very last act."""
-    folder = os.path.dirname(file)
-    for function, path in ("rmdir", stores.root_of(file)), ("rmdir", folder), ("unlink", file):
-        _at_last(function, os.fsencode(path))  # The newest is called first.
-
-
 def _remove_if_empty(folder: str) -> None:
     with suppress(OSError):
         os.rmdir(folder)
@@ -86,14 +80,15 @@ class _StreamFunctions(ctypes.Structure):
     _fields_ = [(name, ctypes.c_void_p) for name in ("read", "write", "seek", "close")]
 
 
-def _at_last(function: str, path: bytes) -> None:
-    """Have the C library call `function(path)` as the process exits.
+def remove_at_exit(file: str) -> None:
+    """Remove the last file of a job's store, and the store, as this process ends. See `witness.c`.
 
     Finalizers, exit handlers and destructors can take any time, and a kill among them must find the
     step not taken. Only the flushing of streams comes after those, so this is a stream's `write`.
     """
     library = ctypes.CDLL("libc.so.6")
     library.strdup.restype = library.fopencookie.restype = ctypes.c_void_p
-    functions = _StreamFunctions(write=ctypes.cast(library[function], ctypes.c_void_p))
+    path, remove = os.fsencode(file), loaded().tessel_log_remove_after_exit
+    functions = _StreamFunctions(write=ctypes.cast(remove, ctypes.c_void_p))
     stream = library.fopencookie(ctypes.c_void_p(library.strdup(path)), b"w", functions)
     library.fputc(0, ctypes.c_void_p(stream))

@@ -44,7 +44,35 @@ static PyObject *want(PyObject *module, PyObject *name) {
     Py_RETURN_NONE;
 }
 
-static PyMethodDef functions[] = {{"install", install, METH_O}, {"want", want, METH_O}, {NULL}};
+/* A count of a thread's `with` blocks. In Python, Ctrl-C could keep it from being taken down. */
+static __thread long depth;
+static void (*on_step)(int);
+
+static PyObject *enter(PyObject *module, PyObject *ignored) {
+    depth++, on_step(1);
+    Py_RETURN_NONE;
+}
+
+static PyObject *leave(PyObject *module, PyObject *ignored) {
+    depth--, on_step(-1);
+    Py_RETURN_NONE;
+}
+
+static PyObject *depth_of(PyObject *module, PyObject *ignored) { return PyLong_FromLong(depth); }
+
+static PyObject *tell_steps(PyObject *module, PyObject *address) {
+    return (on_step = PyLong_AsVoidPtr(address)) ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyMethodDef functions[] = {
+    {"install", install, METH_O},
+    {"want", want, METH_O},
+    {"enter", enter, METH_NOARGS},
+    {"leave", leave, METH_VARARGS},
+    {"depth_of", depth_of, METH_O},
+    {"tell_steps", tell_steps, METH_O},
+    {NULL},
+};
 
 static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT, "tessel.values._audit", NULL, -1, functions,

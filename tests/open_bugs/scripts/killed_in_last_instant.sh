@@ -1,5 +1,6 @@
-#: Wrong answers
-#: `kill -9` in a finished job's last milliseconds: the same command applies its updates again.
+#: Proven limits
+#: `kill -9` in a finished job's last microseconds: the same command applies its updates again. That is only where
+#: `ptrace` is forbidden, under a debugger, or in a container's first process.
 #: Shows: FAULT: state.txt is 120
 # A finished job is killed as its process exits, so its status is 137. The same command is run. Right: the balance is
 # 101, or a refusal.

@@ -12,12 +12,13 @@ published, the old file goes back.
 import os
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
 from stat import S_IFREG, S_IMODE, S_IRWXU, S_ISDIR, S_ISREG, S_IWUSR
 
+from tessel.intercept import observer
 from tessel.script.files import rights
 from tessel.script.files.followers import Followers
 from tessel.script.files.loans import Loans
@@ -35,7 +36,6 @@ from tessel.undo import is_placeholder, placeholder_for
 from tessel.values import tree
 
 _ASK_SECONDS = 1.0  # How old the heads' word may be, when the script changes a file by itself.
-_SMALL_BYTES = 64 * 1024
 
 
 def _now() -> float:
@@ -72,7 +72,7 @@ class Disk:
         self._filled: set[int] = set()  # Hashes of the folders for which that time has passed.
         self._making = threading.Lock()
         self.first_unsafe = 1  #: The first call whose failure could still end the run.
-        self._asked_at, self._began_ns = _now(), time.time_ns()
+        self._asked_at = _now()
         self._draft = f".tessel-{os.urandom(8).hex()}.new"
 
     def before_change(self) -> None:
@@ -197,6 +197,12 @@ class Disk:
                 self._fence()
             yield
 
+    def expect(self, paths: Collection[str]) -> None:
+        """These are about to be `put`. Log the names that they will need, with one sync."""
+        folders = {path.rpartition("/")[0] for path in paths}
+        above = {each for folder in folders for each in (folder, *parents(folder)) if each}
+        observer.expect([*above, *paths, *(f"{folder}/{self._draft}" for folder in folders)])
+
     def publish(self, path: str, layers: list[Layer], guarded: bool) -> None:
         self.put(path, layers, guarded)
         self.release(path)
@@ -294,10 +300,10 @@ class Disk:
         if exists(staged):
             os.rename(staged, path)
         del self._aside[path]
-        # An old file is a before-image where it lies, and removing it would cost three syncs. But
-        # a full disk takes back only the room of removed ones, so a large one goes.
-        if (status := lstat(old)).st_size > _SMALL_BYTES or status.st_mtime_ns >= self._began_ns:
+        if observer.is_new(old):
             os.unlink(old)
+        else:  # It is a before-image where it lies, and removing it would cost three syncs.
+            self.run.note_spent(old)
 
     def make_folders(self, folder: str) -> None:
         """Create the folders that a task made for its output."""

@@ -5,6 +5,7 @@ audit event (`os.stat` above all) or too vague a one (`os.open`) are wrapped. Co
 made to raise the same events, by `tessel.intercept.libraries`.
 """
 
+import ctypes
 import os
 import sys
 import threading
@@ -33,8 +34,8 @@ SPAWNS = (
 #: Brings a path up to date for a task to read, and says whether it may change again unseen.
 before_snapshot: Callable[[str], bool] = lambda path: False  # noqa: E731
 
-#: Open files that hold pending text, which a flush waits for.
-queued_files: set[Any] = set()
+#: Logs and redirected output. Tessel writes them in program order, and so not past a failure.
+ordered_paths: set[str] = set()
 
 _handlers: dict[str, list[Handler]] = {}
 
@@ -42,19 +43,15 @@ _handlers: dict[str, list[Handler]] = {}
 class _Unwatched(threading.local):
     """Inside `with unwatched`, and on Tessel's own threads, nothing is reported."""
 
+    __enter__, __exit__ = staticmethod(_audit.enter), staticmethod(_audit.leave)
+    depth = property(_audit.depth_of)
+
     def __init__(self) -> None:
-        self.depth, self._own_looks = int(is_own_thread()), observer.own_looks
-        self._own_looks(self.depth)
-
-    def __enter__(self) -> None:
-        self.depth += 1
-        self._own_looks(1)
-
-    def __exit__(self, *_: object) -> None:
-        self._own_looks(-1)
-        self.depth -= 1
+        if is_own_thread():
+            _audit.enter()
 
 
+_audit.tell_steps(ctypes.cast(observer.own_looks, ctypes.c_void_p).value or 0)
 unwatched = _Unwatched()
 
 
@@ -101,7 +98,8 @@ class _Wrapped:
 
 
 def _serve_libraries() -> None:
-    unwatched.depth = 0  # What this thread reports is done for the script.
+    if unwatched.depth:  # What this thread reports is done for the script.
+        _audit.leave()
     libraries.serve()
 
 

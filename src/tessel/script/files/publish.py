@@ -327,6 +327,7 @@ class Publisher:
             layers = {group[0].path: self._layers(group, contents) for group, contents in placed}
             for one in {top.rpartition("/")[0]: top for top in layers}.values() if is_ahead else ():
                 disk.expect_ahead(one)
+            disk.expect([top for top, parts in layers.items() if parts[0].content.items])
             with ExitStack() as stack:
                 # A try that fails has used up what was staged too.
                 stack.callback(self.staging.drop, [e.version for group, _ in placed for e in group])

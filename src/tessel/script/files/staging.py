@@ -155,7 +155,8 @@ class Staging:
         name = f".tessel-{os.urandom(8).hex()}"
         with suppress(OSError), undo.paused():
             place = f"{self._disk.run.scratch(near or '/')}/{name}"
-            os.mkdir(made := f"{near}/{name}", 0o700)
+            self._disk.run.litter(made := f"{near}/{name}")
+            os.mkdir(made, 0o700)
             try:
                 os.rename(made, place)
                 return place

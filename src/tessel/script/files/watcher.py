@@ -74,7 +74,7 @@ class Watcher:
 
         look = partial(self._look, ITSELF)
         return {
-            "open": on(self._open, 0, 2),
+            "open": on(self._open, 0, 2, 1),
             "os.listdir": on(self._list, 0),
             "os.scandir": on(self._list, 0),
             "os.mkdir": on(self._make_folder, 0, 2),
@@ -206,7 +206,7 @@ class Watcher:
         is_read_only = re.search("mode=(ro|memory)|immutable=", str(database))
         self._open(name.real, os.O_RDONLY if is_read_only else os.O_RDWR)
 
-    def _open(self, path: object, flags: int) -> None:
+    def _open(self, path: object, flags: int, mode: str | None = None) -> None:
         if name := self._look(ITSELF, path):
             if flags & _WRITING and os.path.isdir(name.real):
                 return  # It fails, or `tempfile` is about to make a file in there.
@@ -223,7 +223,7 @@ class Watcher:
                 self._disk.opened.saw_read(name.real)
             if flags & _WRITING:
                 self._disk.opened.saw_write(name.real)
-                self._ahead.saw_open(name.real)
+                self._ahead.saw_open(name.real, has_object=bool(mode))
                 self._publisher.dates.saw_write(name.real)
                 self._changing(name.real, leaving=False)
 

@@ -37,34 +37,42 @@ class Draft(io.RawIOBase):
 
     def on_disk(self) -> io.FileIO:
         if self._file is None:
-            self._lifter.drafts.discard(self)
             flags = os.O_WRONLY | (os.O_APPEND if "a" in self.mode else 0)
-            self._file = io.FileIO(os.open(self.real, flags), "w")
-            self._file.seek(0, os.SEEK_END)
+            file = io.FileIO(os.open(self.real, flags), "w")
+            file.seek(0, os.SEEK_END)
+            self._file = file
+            self._lifter.drafts.discard(self)
         return self._file
 
     def write(self, data: Any, /) -> int:
+        """A signal's handler may raise at any point. The buffer then offers the bytes again."""
         content = bytes(data)
-        appended, self._interrupted = self._interrupted, b""
-        if appended and content.startswith(appended):
-            return self._advance(len(appended))
-        self._appends += 1
-        # It stays relative, so that a job's folder can move.
-        path = self.real if os.path.isabs(self.name) else os.path.relpath(self.real)
-        is_on_disk = self._file or self._appends > _MAX_APPENDS
-        if is_on_disk or not self._lifter.append(self, path, content):
-            return self.on_disk().write(content)
-        return self._advance(len(content))
-
-    def note_interrupted(self, content: bytes) -> None:
-        """`write` raises, though this will be appended. So the buffer will offer it again."""
-        if len(content) <= _BUFFER_BYTES:  # Anything larger has bypassed the buffer.
-            self._interrupted = content
-
-    def _advance(self, size: int) -> int:
-        if self._position is not None:
-            self._position += size
+        if (written := self._interrupted) and content.startswith(written):
+            size = len(written)
+            self._interrupted = b""
+            return size
+        self._interrupted, before, size = b"", self._progress(), len(content)
+        try:
+            self._appends += 1
+            # It stays relative, so that a job's folder can move.
+            path = self.real if os.path.isabs(self.name) else os.path.relpath(self.real)
+            is_on_disk = self._file or self._appends > _MAX_APPENDS
+            if is_on_disk or not self._lifter.append(path, content):
+                before = None
+                file, before = self.on_disk(), self._progress()
+                size = file.write(content)
+        except BaseException as error:
+            if before in (None, self._progress()) or self._lifter.is_from_task(error):
+                size = 0
+            elif size <= _BUFFER_BYTES:  # Anything larger has bypassed the buffer.
+                self._interrupted = content
+            raise
+        finally:  # With no call, and so with no signal.
+            self._position = None if self._position is None else self._position + size
         return size
+
+    def _progress(self) -> int | None:
+        return self._file.tell() if self._file else self._lifter.last_write(self.real)
 
     def tell(self) -> int:
         """Opening asks, and must not wait to learn the size of a file that is appended to."""

@@ -51,6 +51,7 @@ _TEXT_OPTIONS = "encoding", "errors", "newline"
 class PathLifter:
     def __init__(self, waiter: "Waiter", files: Files, failures: Failures) -> None:
         self._failures = failures
+        self.is_from_task, self.last_write = failures.is_from_task, files.last_write
         self.drafts: weakref.WeakSet[Draft] = weakref.WeakSet()  #: Open, and not on disk.
         self._waiter, self._files, self._whereabouts = waiter, files, files.whereabouts
         self._task = Task(operations.on_paths, Options())
@@ -69,7 +70,7 @@ class PathLifter:
         row = ROWS.get(id(function))
         return WAIT if row is None else self._lift(row, args, kwargs, frame)
 
-    def append(self, draft: Draft, path: str, content: bytes) -> bool:
+    def append(self, path: str, content: bytes) -> bool:
         place = self._planner.find(path) if self._files.active else None
         if place is None or not place.is_covered:
             return False
@@ -77,12 +78,7 @@ class PathLifter:
         done = self._submit(plan, _PUT, (path, "ab", content), {}, users_frame())
         if done is WAIT:
             return False
-        try:
-            value_of(done)
-        except BaseException as error:
-            if not self._failures.is_from_task(error):  # As with Ctrl-C, the append goes on.
-                draft.note_interrupted(content)
-            raise
+        value_of(done)
         return True
 
     def remove_temporary(self, path: str, options: dict[str, Any]) -> Any:

@@ -161,6 +161,7 @@ class Logs:
         if not self._folders:
             self._listen()
         path = os.path.realpath(name)
+        hooks.ordered_paths.add(path)
         self._stems.add(_stem(path))
         self._folders.add(os.path.dirname(path))
 

@@ -9,6 +9,8 @@ import sys
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from tessel.script.files import hooks
+
 #: Flushing is not among them: what is owed is flushed as it arrives.
 USES = frozenset(
     {"write", "writelines", "close", "detach", "fileno", "seek", "tell", "truncate"}
@@ -30,6 +32,7 @@ class Guarded:
         for file in _files_of(stream):
             with contextlib.suppress(OSError, ValueError):
                 self.statuses.append(os.fstat(file.fileno()))
+                hooks.ordered_paths.add(posix.readlink(f"/proc/self/fd/{file.fileno()}"))
             with contextlib.suppress(TypeError, ValueError):  # It has no attributes, or is closed.
                 self._guard(file)
 

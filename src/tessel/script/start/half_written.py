@@ -1,7 +1,7 @@
 """Files that exit handlers write after Ctrl-C, when the job has ended.
 
 Such a handler fails if it uses a result that was never synced, and does not catch the error. The
-files that it then has open go back to what they were, and are not left empty.
+files that it then has open go back to what they were, and are not left empty. Their text is saved.
 """
 
 import os
@@ -32,7 +32,8 @@ def put_back() -> Iterator[None]:
         if begun and (paths := getattr(failure.exc_value, _WERE_OPEN, None)):
             flush_open_files()
             with hooks.unwatched:
-                begun.run.undo_to(_MARK, spare=_opened - paths)
+                begun.run.save_copies(filter(os.path.getsize, filter(os.path.isfile, paths)))
+                begun.run.undo_to(_MARK, lambda place, mark, path: path not in paths)
 
     begun = transaction.current
     handlers: dict[str, hooks.Handler] = {"open": _before_open}
