@@ -27,6 +27,8 @@ POINTERS = {
     "np.ndenumerate(state)": "next(pointer)[1]",
     "memoryview(state)": "pointer[0]",
     "getattr(state, 'fl' + 'at')": "next(pointer)",
+    "np.from_dlpack(state)": "pointer[0]",
+    "np.array([state.ctypes.data])": "ctypes.c_double.from_address(int(pointer[0])).value",
     "state[1:].data": "pointer[0]",
     "state[1:].max": "pointer()",
     "np.broadcast(state, 1)": "next(pointer)[0]",

@@ -8,6 +8,9 @@ runs of releases that kept no such note.
 
 Installed packages and programs count as variables too. One that is missing on either
 side makes no difference, so installing something new spoils nothing.
+
+A program that does read an ignored variable keeps its old results; see
+`journal/guesses-that-remain.md`.
 """
 
 import hashlib

@@ -7,6 +7,7 @@ through CPython's public C API. Only a few words of memory are read or written d
 
 import _thread
 import ctypes
+import gc
 import sys
 import sysconfig
 from collections.abc import Callable
@@ -101,6 +102,12 @@ def make_stand_in(real: type, name: str, before_buffer: Callable[[object], None]
     return stand_in
 
 
+def skip_finalizer(instance: object) -> None:
+    """Have `__del__` count as done. The collector's header has a bit for that."""
+    if type(instance).__flags__ & _FLAG_GC:
+        _words[(id(instance) >> 3) - 1] |= 1
+
+
 def self_test() -> None:
     """Refuse an interpreter whose memory is not laid out as this module expects."""
     probe = _Slotless()
@@ -109,10 +116,18 @@ def self_test() -> None:
         and not sysconfig.get_config_var("Py_GIL_DISABLED")
         and ctypes.sizeof(_ADDRESS) == _WORD
         and _words[id(probe) >> 3] & 0xFFFFFFFF == 1
+        and _can_skip_finalizers()
     ):
         raise RuntimeError(
             f"Tessel needs a standard 64-bit build of CPython, and this is {sys.version}"
         )
+
+
+def _can_skip_finalizers() -> bool:
+    skip_finalizer(probe := list[object]())
+    is_done = gc.is_finalized(probe)
+    _forever.append(probe)  # A new list could get its header.
+    return is_done
 
 
 def self_test_arrays(view: Any) -> None:

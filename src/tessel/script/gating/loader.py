@@ -28,7 +28,6 @@ from tessel.script.gating import (
     originals,
     sources,
 )
-from tessel.script.gating.originals import FUTURE_FLAGS
 from tessel.script.gating.path_flow import asks_times
 from tessel.script.gating.rewrite import rewrite
 from tessel.script.gating.syntax import NAME, hook_name, imported_names
@@ -80,7 +79,9 @@ def _compile_unbound(
     with sources.without_collections():
         put_hooks(tree, imported_names(whole or tree), whole)
     with sources.room_for_deep_trees():
-        code: CodeType = compile(tree, file, mode, flags & FUTURE_FLAGS, dont_inherit=True)
+        code: CodeType = compile(
+            tree, file, mode, flags & originals.FUTURE_FLAGS, dont_inherit=True
+        )
     return code
 
 
@@ -97,7 +98,7 @@ def compile_text(text: str | bytes, file: str, mode: str, flags: int) -> CodeTyp
     """Gate code that may have no file, from which its original could be made later."""
     tree: Any = ast.parse(text, file, mode)
     with warnings.catch_warnings(action="ignore"):
-        plain = compile(tree, file, mode, flags & FUTURE_FLAGS, dont_inherit=True)
+        plain = compile(tree, file, mode, flags & originals.FUTURE_FLAGS, dont_inherit=True)
     gated = compile_gated(tree, file, flags, mode=mode)
     originals.remember(gated, plain)
     return gated

@@ -135,12 +135,15 @@ static PyObject *unusual_objects(PyObject *module, PyObject *unused) {
     return found;
 }
 
-static PyObject *owners;
+static PyObject *owners, *own_callback;
+
+/* A callback of ours tells a weak reference from the script's. */
+static PyObject *do_nothing(PyObject *unused, PyObject *reference) { Py_RETURN_NONE; }
 
 static int note_owner(PyObject *owner, PyObject *names) {
     int was_enabled = PyGC_Disable();
     PyObject *key = PyLong_FromVoidPtr(names);
-    PyObject *reference = PyType_SUPPORTS_WEAKREFS(Py_TYPE(owner)) ? PyWeakref_NewRef(owner, NULL)
+    PyObject *reference = PyType_SUPPORTS_WEAKREFS(Py_TYPE(owner)) ? PyWeakref_NewRef(owner, own_callback)
                                                                    : Py_NewRef(Py_None);
     int status = key && reference ? PyDict_SetItem(owners, key, reference) : -1;
     Py_XDECREF(key);
@@ -285,6 +288,7 @@ static PyMethodDef functions[] = {
     {"on_collection", on_collection, METH_VARARGS},
     {"let_go", let_go, METH_NOARGS},
     {"referents", referents, METH_NOARGS},
+    {"do_nothing", do_nothing, METH_O},
     {"running", running, METH_NOARGS},
     {"unusual_objects", unusual_objects, METH_NOARGS},
     {"watch_dicts_of", watch_dicts_of, METH_O},
@@ -307,7 +311,8 @@ PyMODINIT_FUNC PyInit__heap(void) {
     }
     PyObject *module = PyModule_Create(&definition);
     if (module != NULL && (PyModule_AddObjectRef(module, "targets", targets) < 0 ||
-                           PyModule_AddObjectRef(module, "owners", owners) < 0)) {
+                           PyModule_AddObjectRef(module, "owners", owners) < 0 ||
+                           !(own_callback = PyObject_GetAttrString(module, "do_nothing")))) {
         Py_CLEAR(module);
     }
     return module;

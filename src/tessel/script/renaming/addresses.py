@@ -19,11 +19,13 @@ from tessel.ambient.installed import packages, surveys
 from tessel.script import _births, native
 from tessel.script.containers import module_of
 from tessel.script.renaming import _heap
+from tessel.script.renaming.census import owner_of
 from tessel.script.renaming.memory import is_array, layout_of
 from tessel.values.by_class import ByClass
 
 Words = np.ndarray[Any, np.dtype[np.uint64]]
 _C_DATA: Any = ctypes.Array.__base__
+_LOWEST = 2**22  # No array lies below this.
 _OWN = __name__.partition(".")[0]
 _ACCOUNTED_FOR = _OWN, np.__name__  #: Their pointers are harmless, or are found in other ways.
 
@@ -51,10 +53,10 @@ def _search(arrays: list[Any], members: list[object]) -> list[Any]:
     places = np.array([*map(id, views)], np.uint64)
     held = map(_outermost, itertools.compress(views, _any_in(words, places, places + 1)))
     bounds = np.array([*map(_bounds, arrays)], np.uint64).T
-    return [
-        *held,
-        *itertools.compress(arrays, _any_in(integers, *bounds) | _any_in(words, *bounds)),
-    ]
+    owns_memory = np.array([native.array_base(each) is None for each in arrays])
+    is_reached = _any_in(words, *bounds) | _any_in(np.sort(integers), *bounds)
+    is_reached |= owns_memory & _any_in(np.sort(_borrowed(views)), *bounds)
+    return [*held, *itertools.compress(arrays, is_reached)]
 
 
 def _compiled_words(objects: list[Any], members: list[object]) -> Words:
@@ -66,12 +68,29 @@ def _compiled_words(objects: list[Any], members: list[object]) -> Words:
     return np.sort(words[words != 0])
 
 
+def _borrowed(arrays: list[Any]) -> Words:
+    """Return the addresses of the arrays that may lie in another, though no base says so."""
+    outermost = (each for each in arrays if _outermost(each) is each)
+    loose = (
+        each
+        for each in outermost
+        if not (is_array(owner := owner_of(each)) or _is_own[type(owner)])
+    )
+    return np.array([layout_of(each).address for each in loose], np.uint64)
+
+
 def _integers(objects: list[Any]) -> Words:
     """Return those that anything but Tessel holds."""
     modules = [module for name, module in [*sys.modules.items()] if name.partition(".")[0] != _OWN]
     roots = [_heap.running(), *map(packages.names_of, modules)]
     held = gc.get_referents(*surveys.reachable(roots, [objects, *_those(objects, _is_own)]))
-    return np.array(sorted(n for n in _those(held, _is_integer) if 2**16 < n < 2**64), np.uint64)
+    numbers = np.array([n for n in _those(held, _is_integer) if 0 < n < 2**64], np.uint64)
+    tables = [
+        a
+        for a in _those(held, _is_array)
+        if type(a) is np.ndarray and a.dtype.char in "lLqQ" and a.flags.owndata
+    ]
+    return np.concatenate([each[each > _LOWEST].view(np.uint64) for each in (numbers, *tables)])
 
 
 def _any_in(words: Words, lows: Words, highs: Words) -> Any:

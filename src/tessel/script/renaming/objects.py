@@ -43,7 +43,7 @@ class Objects:
         self._release = release
         self._owners: set[int] = set()  # By id: what is trapped, and is being decoded into.
         self.aliases: Aliases  #: It sets this itself.
-        self._drop, self._lock = drop, lock
+        self._drop, self.lock = drop, lock
         self._traps = Traps(self)
         self._census: Census | None = None
         self._room = _FIRST_SWEEP  # What may still be added before the next sweep.
@@ -73,7 +73,7 @@ class Objects:
 
     def release(self, instance: object) -> None:
         if id(instance) in self._owners:
-            with self._lock:  # Only the thread that decodes finds it there once it has the lock.
+            with self.lock:  # Only the thread that decodes finds it there once it has the lock.
                 if id(instance) in self._owners:
                     disarm(instance)  # Decoding may look at the base of a view.
                     return
@@ -97,7 +97,7 @@ class Objects:
         return block
 
     def peek(self, instance: object, name: str | None, look: Callable[[Any], Any]) -> Any:
-        with self._lock:
+        with self.lock:
             held, answer = self.held.get(id(instance)), native.as_real(instance, look)
             if held is not None:
                 if name and name not in held.peeked:
@@ -154,7 +154,7 @@ class Objects:
             if cell.is_plain:
                 self._update(cell, data, is_filled=cell in filled)
                 continue
-            with curtain.hidden(list(map(_receiver, cell.members)), self._lock) as trapped:
+            with curtain.hidden(list(map(_receiver, cell.members)), self.lock) as trapped:
                 self._update(cell, data, is_filled=False, trapped=trapped)
 
     def _update(

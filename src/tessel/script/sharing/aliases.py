@@ -70,12 +70,13 @@ _is_users = ByClass(is_users_class)
 
 
 def _has_noticed_end(item: object) -> bool:
-    """Say whether code runs as an object goes, which must not be put off by keeping it."""
-    callbacks = filter(
-        None, (r.__callback__ for r in weakref.getweakrefs(item) if isinstance(r, weakref.ref))
+    """Say whether the script could tell that an object is kept for longer."""
+    references = weakref.getweakrefs(item)
+    callbacks = (
+        each.__callback__ if issubclass(type(each), weakref.ref) else None for each in references
     )
-    homes = (str(getattr(callback, "__module__", "")).partition(".")[0] for callback in callbacks)
-    return has_finalizer[type(item)] or any(home != __name__.partition(".")[0] for home in homes)
+    homes = {str(getattr(callback, "__module__", "")).partition(".")[0] for callback in callbacks}
+    return has_finalizer[type(item)] or bool(homes - {__name__.partition(".")[0]})
 
 
 def _carried(encoder: Encoder) -> Iterable[tuple[int, Any]]:
@@ -265,6 +266,8 @@ class Aliases:
         tagged = {codec.WHOLE: group[0]} if codec.WHOLE in healed else None
         tagged = tagged or decoded_identities(group, objects)
         tokens = {tag: keeper.lend(item, now).token for tag, item in tagged.items()}
+        if any(_is_users[type(item)] and _has_noticed_end(item) for item in tagged.values()):
+            self.mortal_ticket = self.mortal_ticket or 1
         for tag in tokens.keys() - healed:
             self._suspects.synced[keeper.by_token[tokens[tag]]] = now
         if doubled := list(filter(None, map(keeper.by_token.get, rivals))):
@@ -291,9 +294,8 @@ class Aliases:
         return self._keeper.updating([kept[key] for key in kept.keys() & containers], self._now())
 
     def after_sync(self) -> None:
-        if 0 < self.mortal_ticket < self._link.settled:
-            self.mortal_ticket = 0
-            self.sweep()
+        if self.mortal_ticket and not self._sites.mapping:
+            self._let_mortals_go()
         if gaps.exist():
             gaps.raise_for_reads()
             self._output.watch_prints()
@@ -373,6 +375,16 @@ class Aliases:
             if number < encoder.written_objects and (given := keeper.by_token.get(token)):
                 keeper.hand_over(given, ticket, is_changed=id(encoder.objects[number]) in bare)
 
+    def _let_mortals_go(self) -> None:
+        """An object is kept until every task so far has said what it made of it."""
+        with self._objects.lock:
+            self.mortal_ticket = 0
+            self._catch_up(self._link.next_ticket - 1)
+            with self._copies.lock:
+                rivalled = set(filter(self._copies.has_rivals, self._copies.in_script))
+            self._keeper.sweep(self._now(), lambda kept: kept.token in rivalled)
+            self.sweep()
+
     def _note_dropped(self, versions: list[int]) -> None:
         self._read.difference_update(versions)
         self._written.difference_update(versions)
@@ -451,6 +463,8 @@ class Aliases:
         if own is None:
             return copy
         used.append(tag)
+        if has_finalizer[type(copy)]:
+            native.skip_finalizer(copy)
         return own
 
     def _tells_twins_apart(self, site: int) -> bool:
