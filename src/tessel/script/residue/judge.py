@@ -89,7 +89,7 @@ class Judge:
     def __init__(
         self, link: Link, sites: Sites, objects: Named, later: Callable[[], list[Report]]
     ) -> None:
-        """`later` returns the reports that wait behind the call whose turn it is."""
+        """`later` returns the reports that wait to retire."""
         self.objects, self.environment, self._later = objects, Environment(), later
         self._foreseen: set[int] = set()  # Tickets that run again with foreseen variables.
         self._misjudged = Counter[int]()  # By site: how many of those were stale again.
@@ -135,7 +135,8 @@ class Judge:
 
     def _give_variables(self, report: Report, touches: Touches) -> None:
         """The later calls that seem stale run again too, or each would wait for the last."""
-        lefts = ((each, read_report(each.data).residue) for each in self._later())
+        later = (each for each in self._later() if each.ticket > report.ticket)
+        lefts = ((each, read_report(each.data).residue) for each in later)
         found = ((each, residue.decode_left(data).variables) for each, data in lefts if data)
         calls = [(report, touches), *((each, own) for each, own in found if own)]
         self._misjudged[report.site] += report.ticket in self._foreseen
