@@ -66,6 +66,21 @@ SCRIPTS = {
         means = [mean(groups, rates, n) for n in groups]
         print(dict(zip(groups, means)))
     """,
+    "look-ups-whose-keys-are-seen-later": """
+        @dataclasses.dataclass
+        class Config:
+            rates: dict
+            n: int = 0
+        @task
+        def run(config):
+            meet(config.n)
+            return config.rates[config.n]
+        config = Config(collections.defaultdict(float))
+        for n in 0, 1:
+            config.rates[f"last{n}"] += n
+            run(dataclasses.replace(config, n=n))
+        assert list(config.rates) == ["last0", 0, "last1", 1]
+    """,
     "readers-of-a-cached-property": """
         class Grid:
             @functools.cached_property

@@ -238,7 +238,8 @@ class Deliveries:
         failed, crash = tasks.state[task] == FAILED, graph.crashes.get(task, "")
         uses, floor = size if tag_of(size) else 0, -1 if tasks.record[task] else tasks.floor[task]
         kind, site = tasks.kind[task], tasks.site[task]
-        return Report(ticket, kind, site, failed, data, crash, uses, floor)
+        inputs = tuple(graph.inputs(task)) if uses else ()
+        return Report(ticket, kind, site, failed, data, crash, uses, floor, inputs)
 
     @staticmethod
     def _is_sent_whole(size: int) -> bool:

@@ -229,7 +229,7 @@ class Caller:
             if self._open_files.paths and not is_helper:
                 self._open_files.before_call()
             if line.widening is not None:
-                more = line.widening.globals(args, kwargs)
+                more = line.widening.globals()
                 line = self._widen(task, line, line.widening, args, kwargs, caller, more)
                 kwargs = kwargs | more if more else kwargs
             submit, site = line.submit, line.site
@@ -339,6 +339,7 @@ class Caller:
         with self._lock:
             search = Search(paths=False)
             search.add((value,))
+            self._waiter.aliases.defaults.catch_up(search.entered.values())
             if not (search.met_future or search.trapped):
                 return make_future(self._link.put(encode([value])))
             # Some of it may be on the cluster already, so a task puts it together.
@@ -454,7 +455,7 @@ class Caller:
         submit = self._waiter.submitter.way(form, site)
         home = self._waiter.ambient.meet(site, task.function, form.shape)
         line = prepared.lines[place, key] = Line(key, prepared, form.shape, site, submit, home)
-        widening = Widening(form.shape, site, self._sites, caller, dict(enumerate(args)) | kwargs)
+        widening = Widening(form.shape, site, self._sites)
         line.widening = widening if widening.is_needed or line.sums else None
         return line
 

@@ -64,7 +64,8 @@ class Waiter:
         self._files, self._output, self._lock = files, output, lock
         hooks.replay_updates = self._replay_updates
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
-        self.aliases = Aliases(link, sites, self.objects, output)
+        self.aliases = Aliases(link, sites, self.objects, output, lock)
+        files.retirer.defaults = self.aliases.defaults
         files.retirer.judge = judge = Judge(
             link,
             sites,
@@ -95,6 +96,8 @@ class Waiter:
             futures, trapped = search.futures, search.trapped
             search.futures, search.trapped = [], []
             search.add([*self.update(futures, trapped, partial=explicit, search=search), *trapped])
+        if not explicit:
+            self.aliases.defaults.before_library(value, search.entered.keys())
         if search.paths:
             self._files.sync_many(search.paths, for_library=not explicit)
             self._output.catch_up()

@@ -95,7 +95,11 @@ class _Comparison:
         )
 
     def _without_defaults(self, old: Any, new: Any) -> dict[Any, Any]:
-        items = list(new.items())
+        def is_new(pair: tuple[Any, Any]) -> bool:
+            cls: Any = type(pair[0])
+            return cls.__hash__ is not object.__hash__ and pair[0] not in old
+
+        items = sorted(dict.items(new), key=is_new)
         kept, added = items[: len(old)], items[len(old) :]
         factory = new.default_factory
         return dict(

@@ -128,7 +128,7 @@ class Encoder(Walker):
         return node
 
     def _bare(self, mark: _Bare, key: int) -> Node:
-        return self._object(mark, key, reducers.reduce(mark.value))
+        return self._object(mark, key, unabridged.reduce_librarys(mark.value))
 
     def _slot(self, slot: Slot, key: int) -> Node:
         return nodes.SLOT, slot.index
@@ -243,7 +243,7 @@ class Encoder(Walker):
         return node
 
     def _object(self, value: Any, key: int, reduction: Any = None) -> Node:
-        reduction = reduction or reducers.reduce(value)
+        reduction = reduction or unabridged.reduce_librarys(value)
         if isinstance(reduction, str):
             return self._named(value, reduction)
         maker, arguments, state, items, pairs, setter = (*reduction, None, None, None, None)[:6]

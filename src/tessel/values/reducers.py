@@ -65,10 +65,14 @@ def is_transparent(cls: type) -> bool:
     return _reducer(cls) is reduce_instance
 
 
+def says_how_to_pickle(cls: type) -> bool:
+    return _reducer(cls) is _reduce_as_pickle_does
+
+
 @by_class
 def has_users_pickle(cls: type) -> bool:
     """Return whether a class would be transparent but for the user's own code for pickles."""
-    is_open = _reducer(cls) is _reduce_as_pickle_does and _compiled_base(cls) in _BASES
+    is_open = says_how_to_pickle(cls) and _compiled_base(cls) in _BASES
     return is_open and cls is not object and all(map(is_user_class, _authors(cls) - _BASES))
 
 
@@ -276,7 +280,7 @@ def _slots(cls: type) -> dict[str, Any]:
 
 def _contents(value: Any, base: Any) -> Any:
     if issubclass(base, dict):
-        return list(base.items(value))
+        return list((dict if base is collections.defaultdict else base).items(value))
     return (set if base is set else list)(base.__iter__(value))
 
 
@@ -284,6 +288,7 @@ def _set_contents(value: Any, base: Any, contents: Any) -> None:
     if base is bytearray or base is array.array:  # A view of one forbids changing its length.
         value[:] = bytes(contents) if base is bytearray else array.array(value.typecode, contents)
         return
+    base = dict if base is collections.defaultdict else base  # Its own methods may be watched.
     base.clear(value)
     if issubclass(base, dict):
         for key, item in contents:

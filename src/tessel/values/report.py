@@ -57,6 +57,7 @@ class TaskReport:
         reviews: Any = (),
         failure: Any = None,
         residue: bytes = b"",
+        defaults: bytes = b"",
     ) -> None:
         self.printed = b"".join(printed) if isinstance(printed, list) else printed
         self.files = files
@@ -66,6 +67,7 @@ class TaskReport:
         self.reviews = [Review(*fields) for fields in reviews]
         self.failure = failure and Failure(*failure)
         self.residue = residue  #: An encoded `values.residue.Left`, if it used any holder.
+        self.defaults = defaults  #: Encoded `values.defaults.Use`s, if any.
 
     def dump(self) -> bytes:
         reviews, failure = list(map(tuple, self.reviews)), self.failure and tuple(self.failure)
@@ -74,7 +76,8 @@ class TaskReport:
             step = MOST_MARSHALLED_BYTES
             printed = [self.printed[at : at + step] for at in range(0, len(printed), step)]
         fields = printed, self.files, self.seeded, self.drew, reviews, failure
-        data = marshal.dumps((_FORMAT, *fields, *filter(None, [self.residue])), MARSHAL_VERSION)
+        rare = [self.residue, self.defaults] if self.defaults else filter(None, [self.residue])
+        data = marshal.dumps((_FORMAT, *fields, *rare), MARSHAL_VERSION)
         return data + tags.padding(len(data), 0)
 
     def pieces(self) -> Sequence[Buffer]:

@@ -94,6 +94,10 @@ class Touches(msgspec.Struct, array_like=True):
         return key in self.reads or key not in self.listed.get(key[0], [key])
 
 
+#: What a call's `defaultdict`s lack, by place; see `values.defaults`.
+Keys = dict[tuple[int, int], list[tuple[int, bytes]]]
+
+
 class Start(msgspec.Struct, array_like=True):
     """What the script asks of a call."""
 
@@ -103,6 +107,7 @@ class Start(msgspec.Struct, array_like=True):
     is_repeated: bool = False
     is_own: bool = False  #: The script asked nothing, and the worker had this from earlier calls.
     variables: Settings | None = None  #: What earlier tasks have set.
+    keys: Keys = {}
 
 
 class Lookups(msgspec.Struct, array_like=True):

@@ -1,14 +1,17 @@
-"""Objects whose class, one of the user's, says how to pickle them.
+"""Objects whose class says how to pickle them.
 
-Line by line nothing is pickled, so whatever such a pickle leaves out must travel too. Mostly the
-object then goes as its attributes, and the class is not asked. Its pickle is used only for what no
-copy of attributes can do: to stand in for one that cannot travel, to find an object of which each
-process has one, or to get a new handle. The other attributes are laid over what it makes.
+Line by line nothing is pickled, so whatever such a pickle leaves out must travel too. An object of
+the user's mostly goes as its attributes. Its pickle is used only for what no copy of those can do:
+to stand in for one that cannot travel, to find an object of which each process has one, or to get a
+new handle. The other attributes are laid over what it makes.
+
+A library's pickle is always used. Only the public data that it leaves out is laid over that.
 """
 
 import copyreg
+import itertools
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -19,6 +22,7 @@ from tessel.values.gaps import ABSENT
 from tessel.values.nodes import ATOMS
 
 _USUAL_MAKERS = [vars(copyreg)[name] for name in ("__newobj__", "__newobj_ex__", "_reconstructor")]
+_CONTAINERS, _MOST_FIELDS = (list, tuple, dict), 64
 _ADDRESSES = range(2**44, 2**48)
 _found: set[int] = set()  # The ids of objects that a maker has looked up, until their state comes.
 
@@ -38,6 +42,33 @@ def reduce(value: Any, can_travel: Callable[[Any], bool]) -> Any:
     return _make, making, (making, filling, tuple(names), sent, marks), items, pairs, _fill
 
 
+def reduce_librarys(value: Any) -> Any:
+    own = reducers.reduce(value)
+    if not reducers.says_how_to_pickle(type(value)) or not reducers.own_dict(value):
+        return own
+    if isinstance(own, str) or _may_be_looked_up(type(value), own[0]):
+        return own
+    maker, arguments, state, items, pairs, setter = (*own, None, None, None, None)[:6]
+    parts = [state, *_fields(arguments), *_fields(state)]
+    parts += [e for part in _fields(state) if type(state) is tuple for e in _fields(part)]
+    sent = set(map(id, parts))
+    left_out = {
+        name: item
+        for name, item in reducers.attributes(value).items()
+        if id(item) not in sent and not str(name).startswith("_") and _is_data(item, 3)
+    }
+    if not left_out:
+        return own
+    return (
+        maker,
+        arguments,
+        (setter or reducers.set_state, state, left_out),
+        items,
+        pairs,
+        _complete,
+    )
+
+
 def is_local(item: Any, can_travel: Callable[[Any], bool]) -> bool:
     """Say whether an attribute means something only in this process."""
     if type(item) in ATOMS:
@@ -51,16 +82,49 @@ def _needs_its_class(value: Any, names: dict[str, Any]) -> bool:
         own = reducers.reduce(value)
     except CannotTravel:
         return False
-    if isinstance(own, str) or not any(own[0] is each for each in (cls, *_USUAL_MAKERS)):
-        return True
-    if reducers.hides_its_state(cls):
-        return False
-    has_own_new = any(type(vars(base).get("__new__")) is staticmethod for base in cls.__mro__)
-    if has_own_new or type(cls).__call__ is not type.__call__:
+    if isinstance(own, str) or _may_be_looked_up(cls, own[0]):
         return True
     state = own[2] if len(own) > 2 and type(own[2]) is dict else {}
     may_have_handle = any(type(e) is int and state.get(n) is not e for n, e in names.items())
     return may_have_handle and (own[0] is cls or hasattr(cls, "__setstate__"))
+
+
+def _may_be_looked_up(cls: Any, maker: Any) -> bool:
+    """Say whether a pickle's maker may return an object that was there before."""
+    if not any(maker is each for each in (cls, *_USUAL_MAKERS)):
+        return True
+    has_own_new = any(type(vars(base).get("__new__")) is staticmethod for base in cls.__mro__)
+    is_custom = has_own_new or type(cls).__call__ is not type.__call__
+    return is_custom and not reducers.hides_its_state(cls)
+
+
+def _fields(part: Any) -> Iterable[Any]:
+    if type(part) is dict:
+        return part.values()
+    return part[:_MOST_FIELDS] if type(part) in _CONTAINERS else ()
+
+
+def _is_data(item: Any, depth: int) -> bool:
+    cls = type(item)
+    if cls in _CONTAINERS:
+        parts = itertools.chain(item, item.values()) if cls is dict else item
+        return depth > 0 and all(_is_data(part, depth - 1) for part in parts)
+    is_plain = (
+        cls in ATOMS
+        or issubclass(cls, np.number)
+        or (cls is np.ndarray and not item.dtype.hasobject)
+    )
+    return is_plain and not (cls is int and item in _ADDRESSES)
+
+
+def _complete(value: Any, parts: tuple[Any, Any, dict[str, Any]]) -> None:
+    """What the library has made anew, and not left blank, may be tied to the rest of the copy."""
+    setter, state, left_out = parts
+    if state is not None:
+        setter(value, state)
+    made = reducers.attributes(value)
+    blanks = (n for n in left_out if type(e := made.get(n)) in (*ATOMS, *_CONTAINERS) and not e)
+    reducers.set_attributes(value, made | {name: left_out[name] for name in blanks})
 
 
 def _make(maker: Any, arguments: tuple[Any, ...]) -> Any:

@@ -232,6 +232,7 @@ class Report(Record, tag=True):
     #: If it used undeclared files, the size of its ticket. `data` is then empty if that is large.
     uses: int = 0
     floor: int = 0  #: All before this ticket had been retired when it was sent. -1 if skipped.
+    inputs: tuple[int, ...] = ()  #: Its versions, if it has `uses`.
 
 
 class Region(Record, tag=True):

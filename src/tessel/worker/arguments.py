@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tessel.values import arrays, codec, definitions, places
+from tessel.values import arrays, codec, defaults, definitions, places
 from tessel.values.compare import difference
 from tessel.values.decoder import Decoder
 from tessel.values.errors import TaskMisuse
@@ -42,7 +42,7 @@ class Arguments(Decoder):
         *("_before", "_call", "_counts", "_first", "_groups", "_held", "_inputs", "_kept"),
         *("_own", "_paths", "_program", "_snapshot", "_versions", "_written", "_writing"),
         *("args", "bound", "function", "has_live", "kwargs", "mapped", "writes"),
-        *("_carried", "_spill", "_taken"),
+        *("_carried", "_read_tables", "_spill", "_taken", "defaults"),
     )
 
     def __init__(self, call: Call, program: Program, versions: Versions, paths: Any) -> None:
@@ -52,7 +52,9 @@ class Arguments(Decoder):
         self._groups: dict[int, list[Any]] = {}
         self._taken: dict[int, list[Any] | None] = {}  # Inputs that end here: objects by position.
         self._kept: dict[Any, Any] = {}  # Inputs that later tasks can use too, by key.
+        self._read_tables: list[tuple[int, dict[int, Any]]] = []  # Each with its input's position.
         self.mapped: list[Mapped] = []
+        self.defaults: list[Any] = []  #: See `worker.defaults`.
         self.has_live = False  #: Whether it reads an input that is not watched.
 
     def decode(self, parts: list[Any], *, binding: bool = True) -> None:
@@ -209,6 +211,21 @@ class Arguments(Decoder):
                 objects = [(codec.WHOLE, kept.group[0])] if is_bare else enumerate(kept.numbered)
                 yield ~(self._first + position), objects
 
+    def tables(self, live: dict[int, dict[int, Any]]) -> list[tuple[defaults.Place, Any, bool]]:
+        """Return each `defaultdict` with its place, and whether the call may write it.
+
+        `live` has those of versions that were handed on, by version and tag.
+        """
+        own = defaults.among(self.objects).items() if self.objects else ()
+        found = [((0, tag), table, tag < self._own) for tag, table in own]
+        for position, objects in self._taken.items():
+            at = self._first + position
+            tables = live.pop(self._inputs[at], {}) if objects is None else defaults.among(objects)
+            found += [((~at, tag), each, position < self._written) for tag, each in tables.items()]
+        for at, tables in self._read_tables:
+            found += [((~at, tag), each, False) for tag, each in tables.items()]
+        return found
+
     def live_values(self) -> list[Any]:
         return [self._groups[position] for position in self._taken if position >= self._written]
 
@@ -236,6 +253,8 @@ class Arguments(Decoder):
                 group, self._taken[position] = self._versions.take(version)
             elif isinstance(found := self._versions.borrow(version), Loaded):
                 self._kept[found.key], group = found, found.group
+                if found.tables:
+                    self._read_tables.append((self._first + position, found.tables))
             else:
                 group = found
                 if type(group[0]) not in ATOMS and not isinstance(group[0], Sheaf):

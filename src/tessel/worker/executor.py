@@ -43,6 +43,7 @@ from tessel.wire.offers import WORTH_KEEPING_SECONDS
 from tessel.wire.work import SCRATCH_FOLDER, SCRATCH_MARK, Body, Call, Kind, Setup
 from tessel.worker import failures
 from tessel.worker.arguments import Arguments
+from tessel.worker.defaults import Defaults
 from tessel.worker.files.sandbox import Sandbox
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
@@ -79,6 +80,7 @@ class Executor:
         self._view, self._view_state = self._sandbox.view, self._sandbox.view.table.state
         self._undeclared = self._sandbox.undeclared
         self._sharing = Sharing(self._versions)
+        self._defaults = Defaults(self._versions)
         self._reports: dict[int, TaskReport] = {}  # Of the running unit, by ticket.
         self._outputs: Outputs
         self._blanks: list[Any] = []  # Of the running call.
@@ -120,6 +122,7 @@ class Executor:
         calls, unstored = body.calls, set(body.unstored)
         self._outputs, self._reports = outputs, {}
         self._undeclared.begin(body, inputs)
+        self._defaults.begin_unit(body, inputs)
         self._versions.begin(calls, unstored, inputs, outputs)
         self._sandbox.begin(calls, unstored, inputs, outputs)
         if len(calls) > 1 and body.seconds >= WORTH_KEEPING_SECONDS:
@@ -302,6 +305,7 @@ class Executor:
         self._arguments, self._blanks = arguments, blanks.made[:]
         if not program.ready:
             program.settle()
+        self._defaults.begin(call, arguments)
         arguments.watch()
         self._residue.entries.bring(arguments.objects, arguments.first_read)
         return arguments
@@ -384,6 +388,8 @@ class Executor:
         """Add the written groups to the results, and report what they hold that may be a copy."""
         self._is_followed = False
         groups += arguments.writes
+        if arguments.defaults:
+            self._defaults.finish(call, arguments, groups, self._reporting)
         matching = self._sharing.finish(call, program, arguments, groups)
         if matching and (review := self._sharing.report(matching, arguments)):
             self._reporting().reviews.append(review)

@@ -10,7 +10,7 @@ import marshal
 from collections import Counter
 from typing import Any
 
-from tessel.values import arrays, codec, sheaves
+from tessel.values import arrays, codec, defaults, sheaves
 from tessel.values.errors import CannotTravel, refuse
 from tessel.values.marks import Apply
 from tessel.values.snapshot import Mapped, Snapshot
@@ -33,6 +33,7 @@ class Loaded:
         "numbered",
         "objects",
         "snapshot",
+        "tables",
         "version",
     )
 
@@ -47,6 +48,7 @@ class Loaded:
             decoder = codec.GroupDecoder(data)
             self.group, self.numbered = decoder.group, decoder.objects
             self.objects = decoder.objects + decoder.wrappers + arrays.bases(decoder.objects)
+        self.tables = defaults.among(self.numbered)
         self.snapshot = Snapshot(self.group, {}, self.mapped)
 
 

@@ -220,3 +220,11 @@ pi = type("constant", (Law,), {})(3.14)
 
 def has_constant():
     return type(_law) is type(pi)
+
+
+class Survey:
+    def __init__(self):
+        self.depths = []
+
+    def __reduce__(self):
+        return Survey, ()

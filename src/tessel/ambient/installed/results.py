@@ -10,15 +10,17 @@ from tessel.values.modules import is_user_file
 
 
 def inspect(encoder: Any, value: Any) -> tuple[Any, Any] | None:
-    """Most that a pickle leaves out is of no account, such as where in its buffer a slice began.
+    """The task has run, and cannot be kept in the script. So a loss refuses it.
 
-    The task has run, and cannot be kept in the script. So it is refused for what the user asks for.
+    A copy that its library takes for equal differs at most in such things as the size of a buffer.
+    That refuses it only if the user asks for them.
     """
     if not wholeness.is_foreign(type(value)):
         return None
     repairs, lost = wholeness.losses(value)
+    is_equal = bool(lost) and wholeness.passes_for_equal(value)
     for name in lost:
-        if name == "__len__" or _is_used(name):
+        if not is_equal or name == "__len__" or _is_used(name):
             raise CannotTravel(f"it is a {type(value).__name__}, whose pickle loses its `{name}`")
     return (wholeness.repair, repairs) if repairs else None
 

@@ -5,17 +5,15 @@ in every way that their library offers. What the copy lacks is put back by the l
 there is one.
 """
 
-import collections
 import contextlib
 import enum
 import functools
 import inspect
 import re
 import sys
-import time
 import types
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from tessel.ambient.installed import outside, packages
@@ -25,16 +23,15 @@ from tessel.values.modules import by_class
 #: Tessel's own tests cover what the pickles of these leave out.
 _TESTED = "pandas", "xarray", "scipy", "matplotlib", "cftime"
 _READS = re.compile(r"(get|is|has)_\w+|(Get|Is|Has)[A-Z]\w*")
-#: Of each class, this many objects are read in any case. More are as time allows.
-_FIRST, _FREE_SECONDS, _SHARE_OF_TIME = 8, 0.5, 0.1
+_MOST_REMEMBERED = 2**16
 _PLAIN = str, bytes, bool, int, float, enum.Enum, types.NoneType
 
 Reader = Callable[[Any], Any]
 Repair = tuple[str, Any]  #: A reader's name, and what it must give.
 
-_counts: collections.Counter[type] = collections.Counter()
+_whole: set[int] = set()  # A hash of each class and readings that a copy has had too.
 _readers: dict[type, dict[str, Reader]] = {}
-_began, _spent, _is_reading = time.monotonic(), 0.0, False
+_is_reading = False
 
 
 @by_class
@@ -56,22 +53,34 @@ def leads_into_compiled_code(value: Any) -> bool:
 
 def losses(value: Any) -> tuple[list[Repair], list[str]]:
     """Return the repairs that a copy needs, and the readers for which there is none."""
-    global _spent, _is_reading
     cls = type(value)
     if _is_reading or reducers.is_transparent(cls) or tensors.is_tensor(value):
         return [], []
     if not leads_into_compiled_code(value):
         return [], []
-    _counts[cls] += 1
-    start = time.monotonic()
-    if _counts[cls] > _FIRST and _spent > _FREE_SECONDS + _SHARE_OF_TIME * (start - _began):
-        return [], []
+    with _reading():
+        return _compare(value)
+
+
+def passes_for_equal(value: Any) -> bool:
+    """Say whether `==` takes it for a copy, as far as it takes two copies for each other."""
+    with _reading(), finalizers.sparing(), contextlib.suppress(Exception):
+        data = b"".join(codec.Encoding([value]).pieces())
+        first, second = codec.decode(data)[0], codec.decode(data)[0]
+        has_equality = any("__eq__" in vars(base) for base in type(value).__mro__[:-1])
+        return has_equality and repr(value == first) == repr(second == first)
+    return False
+
+
+@contextlib.contextmanager
+def _reading() -> Iterator[None]:
+    global _is_reading
     _is_reading = True
     try:
         with warnings.catch_warnings(action="ignore"), outside.forbidden():
-            return _compare(value)
+            yield
     finally:
-        _spent, _is_reading = _spent + time.monotonic() - start, False
+        _is_reading = False
 
 
 def repair(value: Any, repairs: list[Repair]) -> Any:
@@ -88,17 +97,24 @@ def repair(value: Any, repairs: list[Repair]) -> Any:
 
 
 def _compare(value: Any) -> tuple[list[Repair], list[str]]:
+    cls = type(value)
+    wanted = _read(_readers.get(cls, {}), value)
+    if hash((cls, *wanted.values())) in _whole:
+        return [], []
     data = b"".join(codec.Encoding([value]).pieces())
 
     def copy() -> Any:
         with finalizers.sparing():
             return codec.decode(data)[0]
 
-    if type(first := copy()) is not type(value):
+    if type(first := copy()) is not cls:
         return [], []
     readers = _readers_of(first)
-    wanted, found = _read(readers, value), _read(readers, first)
+    wanted, found = wanted or _read(readers, value), _read(readers, first)
     if wanted == found:
+        if len(_whole) >= _MOST_REMEMBERED:
+            _whole.clear()
+        _whole.add(hash((cls, *wanted.values())))
         return [], []
     steady = _read(readers, copy())  # An address differs in each copy.
     lost = [name for name in readers if wanted[name] != found[name] == steady[name]]

@@ -1,7 +1,7 @@
 """Changes that a task's code makes to an argument that it seems only to read, told from its text.
 
-A look-up adds a key to a `defaultdict`, and a `cached_property` keeps what is done to its value.
-A guess that there is such a change costs only parallelism.
+A `cached_property` keeps what is done to its value. A guess that there is such a change costs only
+parallelism.
 """
 
 import ast
@@ -9,16 +9,12 @@ import functools
 import itertools
 import re
 from collections.abc import Container, Iterator
-from types import CodeType, FrameType
-from typing import Any
+from types import CodeType
 
 from tessel.script.declared.reads import field_uses, root_of
 from tessel.script.gating import path_flow, sources, syntax
 from tessel.script.gating.path_flow import verb, words
 
-#: ("constant", a value), ("parameter" or "items", a name), or ("part", an expression such as
-#: `run.soil` or `run["soil"]`, of a parameter). None if the text does not show it.
-Key = tuple[str, Any] | None
 _CHANGING = words("""append appendleft extend insert add update setdefault pop popleft popitem
     remove discard clear sort reverse fill put""")
 _CHANGING_THEIR_FIRST = words("copyto put place putmask fill_diagonal at shuffle heappush heappop")
@@ -33,8 +29,6 @@ def _reached(
     names: set[str],
     helpers: path_flow.Helpers,
     seen: set[object],
-    *,
-    with_parts: bool,
 ) -> Iterator[tuple[ast.FunctionDef, set[str]]]:
     """Yield a function and the user's that it passes these names to, with their names for them."""
     if (mark := (function, frozenset(names))) in seen or not names:
@@ -47,12 +41,8 @@ def _reached(
             given = path_flow.pairs(helper, call)
             if isinstance(call.func, ast.Attribute):
                 given.append(("self", call.func.value))
-            passed = {
-                name
-                for name, value in given
-                if _is_within(value, names) and (with_parts or type(value) is ast.Name)
-            }
-            yield from _reached(helper, passed, helpers, seen, with_parts=with_parts)
+            passed = {name for name, value in given if _is_within(value, names)}
+            yield from _reached(helper, passed, helpers, seen)
 
 
 def _is_within(node: ast.AST, names: set[str]) -> bool:
@@ -65,7 +55,7 @@ def changes_cached_property(code: CodeType, parameter: str, *, is_wrapped: bool)
     if not function or not any("cached_property" in text for text in _texts(code)):
         return False
     helpers = path_flow.helpers_of(code)
-    reached = [*_reached(function, {parameter}, helpers, set(), with_parts=True)]
+    reached = [*_reached(function, {parameter}, helpers, set())]
     is_wrapped |= any(each is function for each, _ in reached[1:])  # A recursion has other objects.
     harmless = {} if is_wrapped else _sums(function, parameter, helpers)
     changes = (_changes(each, names, helpers, harmless) for each, names in reached)
@@ -78,7 +68,7 @@ def builds_on_cached_property(code: CodeType, name: str) -> bool:
     if not function or not any("cached_property" in text for text in _texts(code)):
         return False
     helpers = path_flow.helpers_of(code)
-    for each, names in _reached(function, {name}, helpers, set(), with_parts=True):
+    for each, names in _reached(function, {name}, helpers, set()):
         for node, maker in _changes(each, names, helpers, ()):
             is_update = isinstance(node, ast.AugAssign) and isinstance(node.target, ast.Subscript)
             if _makes_generator(maker) or (is_update and not _is_work_array(maker.name, code)):
@@ -259,147 +249,3 @@ def _makes_table(function: ast.FunctionDef) -> bool:
 def _makes_generator(function: ast.FunctionDef) -> bool:
     calls = (each for each in _results(function) if isinstance(each, ast.Call))
     return any(_MAKES_GENERATOR.search(verb(call.func)) for call in calls)
-
-
-@functools.lru_cache(maxsize=1024)
-def look_ups(code: CodeType, parameter: str, is_global: bool = False) -> tuple[list[Key], bool]:
-    """Return the keys that a function looks up in a parameter, and whether it may also list it."""
-    first = sources.definition_of(code)
-    keys: list[Key] = []
-    does_more = False
-    reached = (
-        _reached(first, {parameter}, path_flow.helpers_of(code), set(), with_parts=False)
-        if first
-        else ()
-    )
-    for function, names in reached:
-        nodes = syntax.walk(function)
-        variables = [node for node in nodes if isinstance(node, ast.Name)]
-        assigned = {node.id for node in variables if not isinstance(node.ctx, ast.Load)}
-        fixed = set(code.co_varnames) - assigned if function is first else set()
-        tests = {
-            ast.unparse(n).replace(" not in ", " in ") for n in nodes if type(n) is ast.Compare
-        }
-        for node in nodes:
-            match node:
-                case ast.Subscript(ast.Name(table), key, ast.Load()) if table in names:
-                    if not (is_global and f"{ast.unparse(key)} in {table}" in tests):
-                        keys += _keys(key, table, nodes, fixed)
-        does_more |= any(_listings(nodes, names))
-    return keys, does_more
-
-
-def as_callers(code: CodeType, helper: str, key: Key) -> list[Key]:
-    """Return what a helper's key is in terms of a function that calls it."""
-    function = sources.definition_of(code)
-    if not (function and key) or key[0] != "parameter":
-        return [key if key and key[0] == "constant" else None]
-    nodes = syntax.walk(function)
-    assigned = {n.id for n in nodes if isinstance(n, ast.Name) and not isinstance(n.ctx, ast.Load)}
-    calls = (node for node in nodes if isinstance(node, ast.Call) and verb(node.func) == helper)
-    helpers = path_flow.helpers_of(code)(helper)
-    given = (pair for call in calls for each in helpers for pair in path_flow.pairs(each, call))
-    return [
-        _key(value, set(code.co_varnames) - assigned) for to, value in given if to == key[1]
-    ] or [None]
-
-
-def _keys(node: ast.expr, table: str, nodes: list[ast.AST], parameters: set[str]) -> list[Key]:
-    """Return what an index may be, which for a loop's variable is each of the items."""
-    name = getattr(node, "id", None)
-    bound = [
-        n for n in nodes if isinstance(n, ast.Name) and n.id == name and type(n.ctx) is ast.Store
-    ]
-    loops = [n for n in nodes if isinstance(n, ast.For | ast.comprehension) and [n.target] == bound]
-    match loops[0].iter if loops else None:
-        case ast.Tuple(items) | ast.List(items):
-            return [_key(item, parameters) for item in items]
-        case ast.Name(whole) if whole == table:
-            return []
-        case ast.Name(whole) if whole in parameters:
-            return [("items", whole)]
-    return [_key(node, parameters)]
-
-
-def _key(node: ast.expr, parameters: set[str]) -> Key:
-    match node:
-        case ast.Constant(value):
-            return "constant", value
-        case ast.Name(name) if name in parameters:
-            return "parameter", name
-        case ast.Attribute(owner) | ast.Subscript(owner, ast.Constant()) if _key(owner, parameters):
-            return "part", node
-    return None
-
-
-def _listings(nodes: list[ast.AST], names: set[str]) -> list[ast.Name]:
-    """Return the uses of these variables that could show which keys they have."""
-    indexed = {node.value for node in nodes if isinstance(node, ast.Subscript)}
-    used = (node for node in nodes if isinstance(node, ast.Name) and node not in indexed)
-    return [node for node in used if node.id in names and isinstance(node.ctx, ast.Load)]
-
-
-def global_may_be_listed(caller: FrameType, task: str, name: str) -> bool:
-    """Say whether, after the call that a frame is making, the keys of a global may be seen."""
-    own, is_listed_here = caller.f_code.co_filename, False
-    for file in filter(sources.is_users, {own, *sources.texts}):
-        nodes = syntax.walk(sources.tree_of(file))
-        indexed = {node.value for node in nodes if isinstance(node, ast.Subscript)}
-        if any(getattr(node, "attr", "") == name and node not in indexed for node in nodes):
-            return True  # As `module.TABLE`.
-        if file == own:
-            is_listed_here = bool(_listings(nodes, {name}))
-        elif any(_listings(syntax.walk(f), {name}) for f in sources.definitions(file).values()):
-            return True
-    return is_listed_here and may_be_listed(caller, task, ast.Name(name, ast.Load()))
-
-
-def may_be_listed(caller: FrameType, task: str, place: int | str | ast.Name) -> bool:
-    """The same for the argument at a position or keyword, or for a variable of the frame's file."""
-    code = caller.f_code
-    if not sources.is_users(code.co_filename):
-        return True
-    _, *end = next(itertools.islice(code.co_positions(), caller.f_lasti // 2, None))
-    nodes = syntax.walk(tree := sources.tree_of(code.co_filename))
-    calls = [node for node in nodes if isinstance(node, ast.Call) and verb(node.func) == task]
-    given = {call: _argument(call, place) for call in calls}
-    own = next((c for c in calls if [c.end_lineno, c.end_col_offset] == end[::2]), None)
-    if own is None or not isinstance(variable := given[own], ast.Name):
-        return True
-    if any(isinstance(node, ast.arg) and node.arg == variable.id for node in _around(tree, own)):
-        return True  # The caller's caller has it by some other name.
-    loops = [node for node in _around(tree, own) if isinstance(node, ast.For | ast.While)]
-    # The outermost `for` looks at what it goes through only once, and a new key would stop it.
-    first = loops[0].body[0].lineno if loops and isinstance(loops[0], ast.For) else None
-    start = first or min(node.lineno for node in (*loops, own))
-    inside = {
-        node
-        for function in sources.definitions(code.co_filename).values()
-        if function.name != task and function not in _around(tree, own)
-        if variable.id not in {each.arg for each in function.args.args}
-        for node in syntax.walk(function)
-    }
-    of_task = {n for f in path_flow.helpers_of(code)(task) for n in syntax.walk(f)}
-    wholes = {node.iter for node in nodes if isinstance(node, ast.comprehension)}
-    listings = set(_listings(nodes, {variable.id})) - set(given.values()) - of_task
-    return any(
-        node in inside
-        or (node.lineno >= start and (node.lineno, node in wholes) != (own.lineno, 1))
-        for node in listings
-    )
-
-
-def _argument(call: ast.Call, place: int | str | ast.Name) -> ast.expr | None:
-    if isinstance(place, ast.Name):
-        return place
-    given: dict[object, ast.expr] = dict(enumerate(call.args))
-    return (given | {each.arg: each.value for each in call.keywords}).get(place)
-
-
-def _around(parent: ast.AST, inner: ast.AST) -> list[ast.AST]:
-    """Return the nodes that hold one, outermost first, with the parameters of the functions."""
-    for child in ast.iter_child_nodes(parent):
-        if found := [child] if child is inner else _around(child, inner):
-            parameters = ast.walk(parent.args) if isinstance(parent, ast.FunctionDef) else ()
-            return [parent, *parameters, *found]
-    return []

@@ -3,9 +3,8 @@
 A call passes such a global as a further `ReadWrite` argument, which the function does not get.
 """
 
-import collections
 from collections.abc import Iterator
-from types import FrameType, FunctionType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tessel.ambient.patches import can_travel
@@ -21,32 +20,23 @@ from tessel.values.modules import is_user_class, is_user_module
 class Global(NamedTuple):
     scope: dict[str, Any]
     name: str
-    keys: list[side_writes.Key]  #: That the code looks up, if it is a `defaultdict`.
 
 
-def written_globals(function: Any, caller: FrameType, task: str) -> Iterator[Global]:
+def written_globals(function: Any) -> Iterator[Global]:
     """Yield those that a function, or a helper that it names, may change in that way."""
     users = _users_of_globals(function)
     for user in users:
         code, first = (hooks.original_code(each.__code__) for each in (user, users[0]))
         for name in sorted(summarize(code).globals):
             cls = native.real_type(value := unwrap(user.__globals__.get(name)))
-            if issubclass(cls, collections.defaultdict):
-                keys, does_more = side_writes.look_ups(code, name, is_global=True)
-                if user is not users[0]:
-                    keys = [
-                        k for key in keys for k in side_writes.as_callers(first, code.co_name, key)
-                    ]
-                if keys and (does_more or side_writes.global_may_be_listed(caller, task, name)):
-                    yield Global(user.__globals__, name, keys)
-            elif (
+            if (
                 is_user_class(cls)
                 and not issubclass(cls, type)
                 and side_writes.builds_on_cached_property(code, name)
                 and side_writes.caches_only_data(first)
                 and (hooks.is_pending(value) or can_travel(value))
             ):
-                yield Global(user.__globals__, name, [])
+                yield Global(user.__globals__, name)
 
 
 def _users_of_globals(function: Any) -> list[FunctionType]:

@@ -113,6 +113,8 @@ def _kind(cls: type) -> int:
         return FUTURE
     if any(cls is trap for trap in native.real_types):
         return TRAP
+    if issubclass(cls, collections.defaultdict):
+        return TRAP | CONTAINER  # It may lack keys that tasks have added.
     if id(cls) in ITERATORS:
         return ITERATOR
     if cls is _FUNCTION or issubclass(cls, type):

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from tessel.script.link import Link
 from tessel.script.residue.objects import Named, Names
 from tessel.values import residue
-from tessel.values.residue import Settings, Start
+from tessel.values.residue import Keys, Settings, Start
 from tessel.wire.script import Redo, Report, Retired
 
 
@@ -22,6 +22,7 @@ class Starts:
         self._unsent: set[int] = set()  # Of those sites.
         self._again: dict[int, Start] = {}  # By ticket.
         self.variables: Settings = {}  #: What the call whose turn it is has to find.
+        self.keys: dict[int, Keys] = {}  #: Likewise for its `defaultdict`s, by its ticket.
         self._stale: list[int] = []
         self._ordered: list[int] = []
 
@@ -40,7 +41,7 @@ class Starts:
 
     def prime(self, site: int, start: Start, names: Names) -> None:
         """This is for the calls that are not yet sent."""
-        start = replace(start, variables=self._primer(site).variables)
+        start = replace(start, variables=self._primer(site).variables, keys=self._primer(site).keys)
         self._primers[site] = _translated(start, names)
         self._unsent.add(site)
 
@@ -51,6 +52,14 @@ class Starts:
     def _primer(self, site: int) -> Start:
         return self._primers.get(site) or Start(is_own=True)
 
+    def run_with_keys(self, report: Report, *, and_later_calls: bool) -> None:
+        """Have a call run again as its line's do, but for `keys`."""
+        self._again[report.ticket] = primer = self._primer(report.site)
+        if and_later_calls:
+            self._primers[report.site] = replace(primer, keys=self.keys[report.ticket])
+            self._unsent.add(report.site)
+            self._stale.append(report.site)
+
     def take_back_later(self, site: int, *, in_order: bool) -> None:
         """The site's calls that follow the one that runs again do so too."""
         self._stale.append(site)
@@ -58,6 +67,8 @@ class Starts:
 
     def send_redo(self) -> None:
         again, self._again = self._again, {}
+        for ticket in again.keys() & self.keys.keys():
+            again[ticket] = replace(again[ticket], keys=self.keys[ticket])
         starts = {ticket: self._put(start) for ticket, start in again.items()}
         redo = Redo(0, {}, {}, [], self._ordered, starts, self._stale)
         self._stale, self._ordered, redo.primers = [], [], self._take_primers()

@@ -40,6 +40,7 @@ from tessel.script.sharing.copies import (
     WAKE,
     Copies,
 )
+from tessel.script.sharing.defaults import Defaults
 from tessel.script.sharing.kept import TICK, Keeper, Kept
 from tessel.script.sharing.suspects import NO_GROUPS, Groups, Suspects
 from tessel.script.sites import Sites, has_finalizer
@@ -90,11 +91,14 @@ def _carried(encoder: Encoder) -> Iterable[tuple[int, Any]]:
 
 
 class Aliases:
-    def __init__(self, link: Link, sites: Sites, objects: Objects, output: Output) -> None:
+    def __init__(
+        self, link: Link, sites: Sites, objects: Objects, output: Output, lock: Any
+    ) -> None:
         self._link, self._sites, self._objects, self._output = link, sites, objects, output
         self._copies = Copies(self._tells_twins_apart)
         self._log, self._newest = self._copies.log.add, self._copies.log.newest
         self._keeper = Keeper(objects, self._log)
+        self.defaults = Defaults(link, sites, lock, self.filling)
         self._suspects, self._for_sweeps = Suspects(), Allowance(_SHARE_FOR_FEW)
         #: By site, for calls in a loop: the numbers of a call's objects, and what `_lend` gave.
         self._last_lent: dict[int, tuple[dict[int, int], dict[int, int], set[Kept]] | None] = {}
@@ -153,6 +157,8 @@ class Aliases:
         """See `tessel.values.calls.Note`."""
         keeper, suspects, self._ticket = self._keeper, self._suspects, ticket
         written, groups, tokens, lent = encoder.written_objects, NO_GROUPS, _NO_TOKENS, _NO_OBJECTS
+        if encoder.objects:
+            self.defaults.note_call(ticket, site, encoder)
         if writes:
             keeper.last_writer = ticket
             if len(writes) == 1:
@@ -247,10 +253,14 @@ class Aliases:
             self._last_synced = max(self._last_synced, version)
         healed: list[int] = []
         stand_ins = self._stand_ins(version, data, into, healed)
+        for tag, value in self.defaults.values_in(version).items():
+            stand_ins[tag] = functools.partial(lambda own, copy: own, value)
+            healed.append(tag)
         if is_filled and into[0] is not None:
             group = objects = [*into]
         else:
             group, objects = codec.load(data, into, stand_ins)
+        self.defaults.note_sync(version, objects)
         now = self._now()
         if keeper.by_id:
             self._look_around(now)

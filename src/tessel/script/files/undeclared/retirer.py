@@ -32,6 +32,7 @@ from tessel.wire.tags import WROTE, tag_of
 
 if TYPE_CHECKING:
     from tessel.script.residue.judge import Judge
+    from tessel.script.sharing.defaults import Defaults
 
 # The script's changes to files wait for a batch. Each large ticket in it holds a descriptor.
 _BATCH_TASKS, _BATCH_FETCHES, _BATCH_BYTES = 1024, 64, 256 * 2**20
@@ -68,6 +69,7 @@ class Retirer:
         self.behind = 0  #: The failure that is holding writes back, if any.
         self.judge: Judge  #: Of what tasks leave in their process. It comes with the first call.
         self.is_void: Callable[[int], bool] = lambda _: False  #: See `Failures.is_void`.
+        self.defaults: Defaults  #: Likewise, of the keys that their look-ups add.
         untracked.listeners.append(self._untrack)
         for path in untracked.paths:
             self._untrack(path)
@@ -237,9 +239,14 @@ class Retirer:
                     self._gifts.note_kept(task.report, read)
                 elif read.program:
                     self._gifts.note_unfollowed(task.report, read.program)
-            residue = read_report(task.report.data).residue
+            content = read_report(task.report.data)
+            residue, keys = content.residue, content.defaults
+            if keys and not self.defaults.accepts(task.report, keys, self.judge.starts):
+                return count, []
             if residue and not self.judge.accepts(task.report, residue):
                 return count, []
+            if keys:
+                self.defaults.retire(task.report, keys)
             if task.uses.writes:
                 self._hints.saw_writer()
                 checker.add_writes(task)
