@@ -350,3 +350,19 @@ def test_ipython_runs_tasks(tmp_path):
         assert ipython.wait() == 0, str(ipython)
         assert "elsewhere True" in ipython.stdout, str(ipython)
     assert "No unfinished jobs" in tessel("jobs")
+
+
+@pytest.mark.parametrize("start", ["np.zeros(1)", "[0.0]", "task(lambda: np.zeros(1))()"])
+def test_calls_behind_a_failure_leave_their_arguments_usable(notebook, start):
+    notebook.run(f"""
+        @task
+        def step(state: ReadWrite[object], dt, other: ReadWrite[object] = None):
+            state[0] += 1
+            state[0] += 1.0 * dt
+        state, other = {start}, {start}
+        step(state, 100), step(other, 5)
+    """)
+    loop = "for n in range(400): step(other, 0), step(state, 0 if n != 200 else None), {}"
+    cell = notebook.finish(notebook.start(loop.format("step(state, 0, other)")))
+    assert cell.error == "TypeError"
+    assert notebook.run("step(state, 1); print(state[0], other[0])").stdout == "504.0 207.0\n"

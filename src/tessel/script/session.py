@@ -197,6 +197,9 @@ class Session(engine.Engine):
                 self._waiter.update_everything(failure)
             if not self._failures.was_timely(failure.ticket):
                 self._link.on_notice(_RAN_ON.format(self._sites.by_number[failure.site]))
+        if self._waiter is not None:
+            with self._lock:
+                self._waiter.submitter.salvage.end_cell()
         if unseen:
             raise unseen[0]
 
@@ -332,6 +335,8 @@ class Session(engine.Engine):
 
     def _on_raise(self, ticket: int) -> None:
         self._link.drops.shake()
+        if self._waiter is not None:
+            self._waiter.submitter.salvage.saw_raise()
         self._files.caught(ticket)
         self._output.note_raise(ticket)
 

@@ -41,6 +41,7 @@ from tessel.script.renaming.plan import (
     unwrap,
 )
 from tessel.script.replays import Replays
+from tessel.script.salvage import Salvage
 from tessel.script.sites import Site, Sites
 from tessel.values import builtin, tree
 from tessel.values.calls import (
@@ -121,6 +122,7 @@ class Submitter:
         #: Versions that only say that a task which returns its argument has succeeded.
         self.verdicts: set[int] = set()
         link.on_dropped.append(self.verdicts.difference_update)
+        self.salvage = Salvage(link, waiter.objects)
         self._reader = Reader(waiter.objects, self.verdicts)
         self.packer = Packer(link, self._reader.refer, waiter.aliases.note_call, state.current)
         link.on_dropped.append(self.packer.holdings.forget)
@@ -190,6 +192,7 @@ class Submitter:
         )
         key: Any = form.sole and form.sole.key
         mode, first = form.sole and form.sole.mode, form.first_written
+        earlier, is_traced = self.salvage.earlier, self.salvage.is_wanted and mode is _READ_WRITE
 
         def submit(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Submitted:
             try:
@@ -202,6 +205,8 @@ class Submitter:
                     if (version := pending_version(item)) and mode is not _ACCUMULATE:
                         ticket = send(args, kwargs, (version,), files)
                         set_version(item, ticket + first)
+                        if is_traced:
+                            earlier[ticket + first] = version
                         drop(version)
                         return ticket, (item,), False
                     item = unwrap(item)
@@ -226,6 +231,8 @@ class Submitter:
                     if mode is not _READ_WRITE:
                         self._waiter.aliases.note_overwrite(cell.version)
                     version, cell.version = cell.version, ticket + first
+                    if is_traced:
+                        earlier[cell.version] = version
                     drop(version)
                     if catalog.is_tracking and cell.is_plain:
                         self.packer.holdings.forget([cell.version])
@@ -311,6 +318,11 @@ class Submitter:
         drop, must_wait = self._link.drop, site.has_escapes or plan.has_records
         due: list[Cell] = []
         for version, output in enumerate(plan.outputs, first := ticket + form.first_written):
+            if self.salvage.is_wanted and type(output) in (Cell, Future):
+                old = output.version if type(output) is Cell else pending_version(output)
+                self.salvage.earlier[version] = old * any(
+                    type(w) is int and w == old for w in plan.writes
+                )
             if type(output) is Future:
                 drop(output._tessel_version)
                 set_version(output, version)
