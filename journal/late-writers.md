@@ -16,7 +16,7 @@ It only chooses between waiting and a refusal, because a thread of the worker th
 
 A first version let off any process that shared a pipe. `Popen(download, stderr=PIPE)` is at rest while it waits for the network, so only the reading end counts.
 
-**What it costs.** A thread that ticks with `sleep` holds its first task up for 5 s. A program that computes for ever holds its task for ever, with a notice; it used to be let off after 5 s.
+**What it costs.** A look at an idle daemon thread took 60 µs, at each task's end. A thread that ticks with `sleep` holds its first task up for 5 s. A program that computes for ever holds its task for ever, with a notice; it used to be let off after 5 s.
 One that sleeps for over 30 s is refused. So is a helper that keeps a log.
 
 **What has no one answer.** A helper that wakes by its own timer may do so during a later call, whose files its own then are, or after the job, which has ended it.

@@ -32,6 +32,17 @@ names it, as in a closure or in compiled code, is still missed.
 Templates used to import the script's libraries in the node's directory, so a `./settings` was silently not found. They now do so in the script's.
 Making every call look at those files would cost every plain task. So only each worker's first call reports them, and a difference stops the job.
 
+## What it costs
+
+CPU time in a task for each new undeclared path, over 500 paths, with the callback off and on in turn. The machine was busy (load 40 on 32 cores).
+
+| | Off | On |
+| --- | --- | --- |
+| `os.path.exists` | 9, 7, 7 µs | 40, 25, 26 µs |
+| `Path.read_text` | 31, 21, 21 µs | 50, 40, 46 µs |
+
+A task with no undeclared path makes no callback. A static program now also stops at `fstat` and `lseek`, which was not timed.
+
 ## The lists that remain
 
 | List | What it decides |

@@ -1,6 +1,6 @@
 #: Wrong answers
-#: An installed library's compiled code reads a settings file at its first use, and not as it is
-#: imported. That file counts only for the call that read it. Do not change it during a job.
+#: An installed library reads a settings file at its first use, and keeps it in compiled code or in a
+#: closure. That file counts only for the call that read it. Do not change it during a job.
 #: Shows: another stdout: exit status 0
 """An earlier task changes the file, and a worker keeps what it read too soon."""
 
