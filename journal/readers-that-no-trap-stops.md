@@ -9,4 +9,4 @@ Three readers saw an old value or a future, with status 0. In each case Tessel n
 | Code with no gate: a prompt's loop, or a test module | The call waits and gives its value, with a notice. `tessel.map` stays parallel there. | A notice alone, as before: `result is None` was false. |
 
 A loop of calls at a prompt or in a test is now serial. Nothing else costs time unless the script has loaded a library of its own or
-started a program. An installed library that keeps an address is still not searched.
+started a program. For installed libraries, see `kept-addresses.md`.

@@ -70,7 +70,8 @@ def _compiled_words(objects: list[Any], members: list[object]) -> Words:
 
 def _borrowed(arrays: list[Any]) -> Words:
     """Return the addresses of the arrays that may lie in another, though no base says so."""
-    outermost = (each for each in arrays if _outermost(each) is each)
+    bases = zip(arrays, map(native.array_base, arrays), strict=True)
+    outermost = (each for each, base in bases if base is not None and not is_array(base))
     loose = (
         each
         for each in outermost
