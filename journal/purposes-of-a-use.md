@@ -26,8 +26,8 @@ Counting all that a worker has ever read for each of its later calls is sound. B
 So a read is kept only with evidence: it is made in an import or an `lru_cache`, or a library's function on the stack has since changed a global that it names.
 
 The first version refused a rewritten Zarr store, because the thread pool's own globals change. PIL's first `open` fills its list of plug-ins, which looks like a cache.
-Weak evidence therefore only makes later calls depend on the file, and only clear evidence refuses a change. A library that keeps a file where no function on the stack
-names it, as in a closure or in compiled code, is still missed.
+Weak evidence therefore only makes later calls depend on the file, and only clear evidence refuses a change. A small text file whose name is a constant of the installed
+compiled library that opens it counts as kept. One that is kept in a closure, or by compiled code that is passed its path, is still missed.
 
 Templates used to import the script's libraries in the node's directory, so a `./settings` was silently not found. They now do so in the script's.
 Making every call look at those files would cost every plain task. So only each worker's first call reports them, and a difference stops the job.

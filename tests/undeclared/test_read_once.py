@@ -1,5 +1,7 @@
 """A file that a library reads once in each process counts for every call that it serves."""
 
+import subprocess
+
 import pytest
 
 from tests.support.cases import with_imports
@@ -103,3 +105,15 @@ def test_the_scripts_own_import_is_not_taken_from_another_run(variable, cluster,
     assert not outcome.stdout and "settings only once" in outcome.stderr, outcome
     how["options"].append("--fresh")
     assert cluster.runner.run(tmp_path, **how).stdout == "{'2'}\n"
+
+
+def test_compiled_code_has_its_name_built_in(cluster, tmp_path):
+    code = 'int get() { static int v; return v = v ? v : getc(fopen(".unitsrc", "r")) - 48; }'
+    module = "import ctypes\ndef value(): return ctypes.CDLL(__file__ + '.so').get()"
+    files = {"u.c": f"#include <stdio.h>\n{code}", "site-packages/climate.py": module}
+    write_files(tmp_path, files | {SCRIPT: with_imports(MEMBER + ENSEMBLE)})
+    words = ["cc", "-shared", "-fPIC", "u.c", "-o", "site-packages/climate.py.so"]
+    subprocess.run(words, cwd=tmp_path, check=True)
+    for value in 1, 2:
+        write_files(tmp_path, {".unitsrc": str(value)})
+        assert cluster.runner.run(tmp_path, options=["--reuse"]).stdout == f"{ {value} }\n"

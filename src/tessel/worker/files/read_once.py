@@ -90,7 +90,7 @@ class _Function:
 
 class _Reading(NamedTuple):
     functions: list[_Function]
-    is_in_import: bool
+    is_sure: bool
     is_chosen: bool  # By the library, and not passed to it.
 
 
@@ -156,6 +156,10 @@ class ReadOnce:
             reading = _Reading(functions, is_in_import, is_chosen)
             self._readings.setdefault(path, {})[tuple(functions)] = reading
 
+    def hear_of_compiled(self, path: str) -> None:
+        """A library's compiled code has read a file whose name is built into it."""
+        self._readings[path] = {None: _Reading([], is_sure=True, is_chosen=True)}
+
     def note(self, reads: dict[str, Read], written: Container[str]) -> None:
         """Mark the kept reads of a call that has ended."""
         for path, readings in list(self._readings.items()):
@@ -181,7 +185,7 @@ READ_ONCE = ReadOnce()
 
 
 def _evidence(path: str, readings: dict[object, _Reading]) -> _Evidence:
-    if any(each.is_in_import for each in list(readings.values())):
+    if any(each.is_sure for each in list(readings.values())):
         return _Evidence.CLEAR
     return max(
         function.evidence(path, is_chosen=each.is_chosen)

@@ -22,7 +22,7 @@ LOCKED, UNTRACKED, DATED = (1 << bit for bit in range(29, 32))
 FORBIDDEN, EXPIRING = STOOD_IN, CLEARED
 #: Events: a task tried to lock an undeclared file, or put another in an old file's place.
 TRIED_LOCK, REPLACED = "lr"
-ASKED_SIZE, CONTENT, FIRST_READ = "zcf"  #: See `purposes.c`.
+ASKED_SIZE, CONTENT, FIRST_READ, CHOSEN = "zcfN"  #: See `purposes.c`.
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 OUT_OF_TURN, TOOK_TURN, DIVERTED = 8, 16, 16384  #: See `locks.c`.

@@ -26,7 +26,7 @@ from tessel.worker.files.listings import Listings
 from tessel.worker.files.read_once import READ_ONCE, take_imports_reads
 from tessel.worker.files.retained import Retained
 from tessel.worker.files.stamps import is_own_time
-from tessel.worker.files.table import ASKED_SIZE, CONTENT, TRIED_LOCK
+from tessel.worker.files.table import ASKED_SIZE, CHOSEN, CONTENT, TRIED_LOCK
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -157,6 +157,8 @@ class Undeclared:
         self._kept.take(found.changes, seen)
         uses.reads += [read for read in seen.values() if not self._kept.explains(read)]
         written = {change.path for change in found.changes}
+        for path in table.paths_with(CHOSEN) if seen else ():
+            READ_ONCE.hear_of_compiled(path)
         READ_ONCE.note(seen, written)
         for path in self._view.table.paths_with(TRIED_LOCK):
             if (path in seen or path in written) and not untracked.is_untracked(path):
