@@ -22,9 +22,11 @@ from tessel.script.renaming import _heap
 from tessel.script.renaming.census import owner_of
 from tessel.script.renaming.memory import is_array, layout_of
 from tessel.values.by_class import ByClass
+from tessel.values.reducers import is_compiled_class
 
 Words = np.ndarray[Any, np.dtype[np.uint64]]
 _C_DATA: Any = ctypes.Array.__base__
+_HEADER = object.__basicsize__
 _LOWEST = 2**22  # No array lies below this.
 _OWN = __name__.partition(".")[0]
 _ACCOUNTED_FOR = _OWN, np.__name__  #: Their pointers are harmless, or are found in other ways.
@@ -64,7 +66,12 @@ def _compiled_words(objects: list[Any], members: list[object]) -> Words:
     holders = [each for each in _those(objects, _may_hide_words) if id(each) not in hidden]
     data = [each for each in _those(holders, _is_c_data) if each._b_needsfree_]
     buffers = [(ctypes.addressof(each), ctypes.sizeof(each) // 8) for each in data]
-    words = np.frombuffer(surveys.all_memory(holders, buffers, _ACCOUNTED_FOR), np.uint64)
+    fields = {
+        (id(each) + _HEADER, _field_words[type(each)]) for each in _those(holders, _field_words)
+    }
+    words = np.frombuffer(
+        surveys.all_memory(holders, [*buffers, *fields], _ACCOUNTED_FOR), np.uint64
+    )
     return np.sort(words[words != 0])
 
 
@@ -98,7 +105,7 @@ def _any_in(words: Words, lows: Words, highs: Words) -> Any:
     return words.searchsorted(lows) < words.searchsorted(highs)
 
 
-def _those(objects: list[Any], is_wanted: ByClass[bool]) -> list[Any]:
+def _those(objects: list[Any], is_wanted: ByClass[Any]) -> list[Any]:
     return list(itertools.compress(objects, map(is_wanted.__getitem__, map(type, objects))))
 
 
@@ -111,6 +118,18 @@ _is_integer = ByClass(lambda cls: cls is int)
 @ByClass
 def _may_hide_words(cls: type) -> bool:
     return not (module_of(cls).partition(".")[0] in _ACCOUNTED_FOR or _is_array[cls])
+
+
+@ByClass
+def _field_words(cls: type) -> int:
+    """A survey takes a library's class for Python's own if it has no destructor."""
+    base = next(filter(is_compiled_class, type.__getattribute__(cls, "__mro__")), object)
+    is_pythons = module_of(base).partition(".")[0] in sys.stdlib_module_names
+    return (
+        0
+        if is_pythons or callable(vars(base).get("__get__"))
+        else (base.__basicsize__ - _HEADER) // 8
+    )
 
 
 def _bounds(array: Any) -> tuple[int, int]:
