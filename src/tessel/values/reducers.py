@@ -65,6 +65,11 @@ def is_transparent(cls: type) -> bool:
     return _reducer(cls) is reduce_instance
 
 
+def has_own_rule(cls: type) -> bool:
+    """Return whether Tessel knows what a library's pickle of `cls` leaves out."""
+    return f"{cls.__module__}.{cls.__name__}" in handles.RULES
+
+
 def says_how_to_pickle(cls: type) -> bool:
     return _reducer(cls) is _reduce_as_pickle_does
 

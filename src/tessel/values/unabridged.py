@@ -43,10 +43,14 @@ def reduce(value: Any, can_travel: Callable[[Any], bool]) -> Any:
 
 
 def reduce_librarys(value: Any) -> Any:
+    # Asking a compiled class for a `__dict__` makes one, which can show in its pickle.
+    is_open = reducers.says_how_to_pickle(cls := type(value)) and not reducers.is_compiled_class(
+        cls
+    )
+    if not (is_open and reducers.own_dict(value)):
+        return reducers.reduce(value)
     own = reducers.reduce(value)
-    if not reducers.says_how_to_pickle(type(value)) or not reducers.own_dict(value):
-        return own
-    if isinstance(own, str) or _may_be_looked_up(type(value), own[0]):
+    if isinstance(own, str) or _may_be_looked_up(cls, own[0]):
         return own
     maker, arguments, state, items, pairs, setter = (*own, None, None, None, None)[:6]
     parts = [state, *_fields(arguments), *_fields(state)]

@@ -56,7 +56,7 @@ def losses(value: Any) -> tuple[list[Repair], list[str]]:
     cls = type(value)
     if _is_reading or reducers.is_transparent(cls) or tensors.is_tensor(value):
         return [], []
-    if not leads_into_compiled_code(value):
+    if reducers.has_own_rule(cls) or not leads_into_compiled_code(value):
         return [], []
     with _reading():
         return _compare(value)
