@@ -59,3 +59,19 @@ whenever the batch job ends promptly, so that every second job would be refused.
 A program with such a call that may change a file is traced. A library cannot be, in a running Python, so the resume scans those that
 were loaded, and asks if one has such calls and any file changed with no record. Of 1,304 libraries here, only libc, the loader and the
 sanitizers have any. In a library, a call whose number is computed does not count, since OpenMP's locks look so.
+
+## Costs
+
+All at a load of 30 to 60 on 32 cores.
+
+| | 0.3.2 | Before | After |
+| --- | --- | --- | --- |
+| 2,000 outputs over old files, in turn (s) | 3.5, 3.5, 3.0 | 11.0, 10.1, 9.5 | 6.6, 5.4, 5.7 |
+| `bench/undo_log.py` on tmpfs, times the plain time | | 2.33 to 2.45 | 1.71 to 1.89, and in another batch 1.87 to 2.14 |
+| The same on ext4 | | 1.18 to 1.90 | 1.04 to 1.70 |
+
+Setting an old file aside took three syncs, at each call, so there was no round to share them. Its place in the store now spells its path,
+so the rename needs no record: the script makes 55 syncs in all. The rest of the gap to 0.3.2 is not syncs. On tmpfs, the gain is from
+remembering the last folder's real path instead of reading it from `/proc`.
+
+Changing two records of a 2 GB netCDF file keeps 2,236,416 bytes for 2,097,152 changed, and takes 21 to 34 ms, not 7.

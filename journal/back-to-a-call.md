@@ -37,6 +37,16 @@ next one's does, that change stays for both turns' calls.
 A removed file is kept by a link in each of the two logs. Copying one of them would cost the file's size. Instead the first log gets a
 record that its item has moved back to the path, and the link goes.
 
+## Cost
+
+Microseconds of the script's thread for each of 30,000 calls, old and new in turn, at a load of 60 on 32 cores.
+
+| | Before | After |
+| --- | --- | --- |
+| No file is open | 10.2, 10.6, 11.9 | 11.5, 10.2, 12.3 |
+| Inside `with open(...)` | 9.8, 15.9, 14.1 | 27.5, 31.2, 28.2 |
+| With a row written for each | 13.9, 17.3, 17.3 | 30.0, 38.9, 28.7 |
+
 ## Wrong guess
 
 That doubled text was all that Ctrl-C could do to a write. Raising at each of a flush's points showed worse at the 105th: a signal

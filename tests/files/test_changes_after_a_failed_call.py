@@ -135,6 +135,15 @@ with open("report", "w") as report:
             for file in report, rows, table:
                 print(tessel.sync(result), file=file)
 """,
+    "a library's file, with no line ahead": """
+let_it_fail()
+with gzip.GzipFile("rows.gz", "w", mtime=0) as rows:
+    try:
+        model(True, "log")
+    except FloatingPointError:
+        rows.write(b"failed")
+        raise
+""",
     "the clean-up of each call": """
 for member in range(4):
     try:
@@ -184,13 +193,27 @@ def test_the_files_are_those_of_the_line_by_line_run(case, cluster, tmp_path):
     assert {path.stat().st_nlink for path in tmp_path.glob("**/inputs/*")} == {1}
 
 
-def test_a_librarys_open_file_stays_whole_and_is_named(cluster, tmp_path):
-    lines = """
+@pytest.mark.parametrize("use", ["pass", "tessel.sync(result)"])
+def test_a_librarys_open_file_stays_whole_and_is_named(use, cluster, tmp_path):
+    lines = f"""
 with gzip.open("rows.gz", "wt") as rows:
-    model(True, "log")
+    result = model(True, "log")
     rows.write("after")
-let_it_fail()
+    let_it_fail()
+    {use}
 """
     write_files(work := tmp_path / "work", {SCRIPT: START + lines})
     assert "rows.gz may hold what the script wrote after" in cluster.runner.run(work).stderr
     assert gzip.decompress((work / "rows.gz").read_bytes()) == b"after"
+
+
+def test_so_does_a_file_with_two_handles(cluster, tmp_path):
+    lines = """
+with open("table", "a") as one, open("table", "a") as other:
+    one.write("1"), other.write("2")
+    model(True, "log")
+let_it_fail()
+"""
+    write_files(work := tmp_path / "work", {SCRIPT: START + lines})
+    assert "table may hold" in cluster.runner.run(work).stderr
+    assert (work / "table").read_text() == "21"

@@ -47,6 +47,7 @@ class _Ending:
 
     ticket: int  # The next.
     unwritten: dict[Handle, int]  # The open files, and how many bytes each has yet to write.
+    is_at_call: bool = False  # No line has run since the call that failed.
     reopened: dict[str, int] = field(default_factory=dict)  # Their paths' next uses, in the log.
 
 
@@ -66,6 +67,7 @@ class Ahead:
         self._raised: dict[int, _Ending] = {}  # By ticket: as the script got its error.
         self._ended: _Ending | None = None  # At the script's last line.
         self._latest: _Ending | None = None
+        self._last_call = 0, 0  # Its ticket and its line, if any file was open.
 
     def before_change(self, path: str = "") -> None:
         """The script changes this path, or starts a program that may change any."""
@@ -97,13 +99,16 @@ class Ahead:
         """`has_object` says that it is by Python's `open`."""
         if not is_untracked(path):
             self._held.opened[path] = has_object
+        if path in (earlier := self._held.earlier):
+            earlier[path] = min(earlier[path], self._link.next_ticket)
 
     def before_call(self) -> None:
         ticket, held = self._link.next_ticket, self._held
         around = self._cleanups.before_call(ticket, sys._getframe(1))
         if held.open or held.opened:
             held.before_call(ticket, around)
-            if held.has_own and not self._has_run_ahead:  # A write to one raises no event.
+            self._last_call = ticket, self._cleanups.line_of(sys._getframe(1))
+            if held.open and not self._has_run_ahead:  # A write to one raises no event.
                 self._set_ahead(True)
         if self._tidying:
             self._note_tidying([], "")
@@ -112,6 +117,10 @@ class Ahead:
 
     def saw_raise(self, ticket: int) -> None:
         self._latest = self._raised.setdefault(ticket, self._begin_ending())
+        self._latest.is_at_call = self._last_call == (
+            ticket,
+            self._cleanups.line_of(sys._getframe()),
+        )
 
     def saw_last_line(self) -> None:
         self._ended = self._ended or self._begin_ending()
@@ -138,17 +147,19 @@ class Ahead:
         self._held.look(self._link.next_ticket, [])
         texts = {h: h.file for h in self._held.open.values() if type(h.file) is io.TextIOWrapper}
         spared = {handle.path for handle in self._held.open.values() if handle not in texts}
-        unwritten: dict[str, Unwritten] = {}
+        spared |= {path for path, end in self._held.earlier.items() if ticket < end}
+        unwritten, unsure = dict[str, Unwritten](), set[str]()
         for handle in self._held.at(ticket):
             path, text = handle.at(ticket)
             if text:
                 unwritten[path] = text._replace(carried=ending.unwritten.get(handle, 0))
             else:
                 spared.add(path)
+                unsure.update(() if ending.is_at_call else [path])
         with _flushed([file for h, file in texts.items() if h.path not in hooks.ordered_paths]):
             stays = self._staying(ticket, ending)
             mixed = self._run.undo_to(2 * ticket, stays, spared | hooks.ordered_paths, unwritten)
-        if mixed := mixed - hooks.ordered_paths:
+        if mixed := {*mixed, *filter(os.path.exists, unsure)} - hooks.ordered_paths:
             self._link.on_notice(
                 f"{named(mixed)} may hold what the script wrote after the call that failed"
             )

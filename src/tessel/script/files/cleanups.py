@@ -25,6 +25,7 @@ class Cleanups:
         self._bare: dict[int, bool | None] = {}
         self._found: dict[int, list[Cleanup]] = {}
         self._running: dict[int, set[Cleanup]] = {}
+        self._entries: dict[int, int | None] = {}
         self._codes: list[CodeType] = []
         self._calls: dict[_Block, range] = {}  # The tickets since each block was last entered.
         self._left: set[_Block] = set()  # Those whose clean-up has begun.
@@ -65,6 +66,14 @@ class Cleanups:
             self._calls.pop(block, None)
         self._left = running
         return found + [calls for block in running if (calls := self._calls.get(block))]
+
+    def line_of(self, start: FrameType) -> int:
+        """Return the place from which Tessel was entered."""
+        while type(frame := nearest(start, self._entries)) is FrameType:
+            self._codes.append(code := frame.f_code)
+            place = place_of(frame)
+            self._entries[place] = None if is_tessel_file(code.co_filename) else place
+        return frame if isinstance(frame, int) else 0
 
     def _around(self, start: FrameType) -> Iterator[tuple[FrameType, Cleanup]]:
         frame: Any = start

@@ -11,7 +11,7 @@ import io
 import os
 import sys
 import weakref
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -19,9 +19,8 @@ from typing import Any, NamedTuple
 from tessel.script.files import _buffers
 from tessel.script.files.cleanups import Around, closed_first
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.merge import open_paths
+from tessel.script.files.merge import each_open_path, open_paths
 from tessel.undo import Unwritten
-from tessel.undo.files import outputs
 
 _BINARY = io.BufferedWriter, io.BufferedRandom
 _LAYERS = {io.TextIOWrapper, *_BINARY, io.FileIO}
@@ -48,9 +47,10 @@ class Handle:
     @property
     def file(self) -> Any:
         """Python's outermost object, while that is open."""
-        with suppress(AttributeError, ValueError):  # It is dead, or detached.
-            return None if (file := self._file()).closed else file
-        return None
+        try:
+            return None if (file := self._file()) is None or file.closed else file
+        except ValueError:  # It is detached.
+            return None
 
     @property
     def is_pythons(self) -> bool:
@@ -92,15 +92,11 @@ class Held:
         self.open: dict[str, Handle] = {}
         self._closed: deque[Handle] = deque()
         with unwatched:
-            self._earlier = set(filter(os.path.isfile, open_paths(to_write=True))) - {*outputs()}
+            #: Those that were open before the run, with the ticket at which each is opened anew.
+            self.earlier = dict.fromkeys(open_paths(to_write=True), sys.maxsize)
         #: Since the last call, with whether Python has an object for each.
-        self.opened = dict.fromkeys(self._earlier, False)
+        self.opened: dict[str, bool] = {}
         self.has_changed = False  #: Since then, the script may have renamed one, or handed it on.
-
-    @property
-    def has_own(self) -> bool:
-        """Whether any has been opened since the run began."""
-        return not self.open.keys() <= self._earlier
 
     def before_call(self, ticket: int, around: Around) -> None:
         managers = closed_first(around)
@@ -118,7 +114,7 @@ class Held:
         """Find what has been opened, closed or renamed before this call."""
         opened, self.opened, self.has_changed = self.opened, {}, False
         with unwatched:
-            paths = open_paths(to_write=True)
+            paths = Counter(each_open_path(to_write=True))
             for handle in list(self.open.values()):
                 if file := handle.file:
                     handle.path = os.readlink(f"/proc/self/fd/{_number_of(file)}")
@@ -129,12 +125,13 @@ class Held:
             self.open = {
                 handle.path: handle for handle in self.open.values() if ticket in handle.calls
             }
-            for path in filter(os.path.isfile, paths & opened.keys()):
+            for path in filter(os.path.isfile, paths.keys() & opened.keys()):
                 if path in self.open:
                     self.open[path].is_shared = True
                 else:
                     file = _find_object(path, likely) if opened[path] else None
                     self.open[path] = Handle(path, ticket, file)
+                    self.open[path].is_shared = paths[path] > 1
             own = [each for each in self.open.values() if each.file and not each.is_shared]
             for handle in own if own and self._has_programs() else ():
                 handle.is_shared = True

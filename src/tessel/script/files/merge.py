@@ -22,12 +22,17 @@ def is_folder(path: str) -> bool:
 
 def open_paths(*, to_write: bool = False) -> set[str]:
     """Return the paths that this process has open or is working in."""
-    paths = set()
+    return set(each_open_path(to_write=to_write))
+
+
+def each_open_path(*, to_write: bool) -> list[str]:
+    """The same, once for each descriptor."""
+    paths = []
     reading.close_unlocked()
     for name in ("../cwd", *os.listdir("/proc/self/fd")):
         with suppress(OSError):
             if not to_write or (name.isdigit() and _is_writable(int(name))):
-                paths.add(readlink(f"/proc/self/fd/{name}"))
+                paths.append(readlink(f"/proc/self/fd/{name}"))
     return paths
 
 
