@@ -58,7 +58,8 @@ whenever the batch job ends promptly, so that every second job would be refused.
 
 A program with such a call that may change a file is traced. A library cannot be, in a running Python, so the resume scans those that
 were loaded, and asks if one has such calls and any file changed with no record. Of 1,304 libraries here, only libc, the loader and the
-sanitizers have any. In a library, a call whose number is computed does not count, since OpenMP's locks look so.
+sanitizers have any. In a library, a call whose number is computed does not count, since OpenMP's locks look so. Counting those where a library has no locks
+was tried, and caught `libcrypto`, whose code has tables in it. That is the stated limit on inline system calls.
 
 ## Costs
 

@@ -6,7 +6,8 @@
 #include <elf.h>
 #include <sys/mman.h>
 
-enum { UNKNOWN = -1, NO_CALL = -2 };
+/* Some code has tables in its midst. So bytes are a call only if something has set its number. */
+enum { NO_CALL = -1, UNKNOWN = -2 };
 
 typedef const unsigned char Code;
 
@@ -40,15 +41,15 @@ static void follow(long held[16], int opcode, int rex, Code *at) {
     bool has_other = *at >= 0xc0;
     memcpy(&constant, at + (opcode == 0xc7), sizeof constant);
     if ((opcode & ~7) == 0xb8)
-        held[(opcode & 7) | (rex & 1) << 3] = constant & 0xffff;
+        held[(opcode & 7) | (rex & 1) << 3] = (uint32_t)constant;
     else if (opcode == 0xc7 && has_other)
-        held[other] = constant & 0xffff;
+        held[other] = (uint32_t)constant;
     else if ((opcode == 0x89 || opcode == 0x31) && has_other)
-        held[other] = opcode == 0x89 ? held[named] : 0;
-    else if (opcode == 0x8b || opcode == 0x8d)
-        held[named] = has_other ? held[other] : UNKNOWN;
+        held[other] = opcode != 0x89 ? 0 : held[named] < 0 ? UNKNOWN : held[named];
+    else if (opcode == 0x8b || opcode == 0x8d || (opcode == 0x63 && rex))
+        held[named] = has_other && held[other] >= 0 ? held[other] : UNKNOWN;
     else if (opcode == 0xc3 || opcode == 0xe8 || opcode == 0xe9 || opcode == 0xeb)
-        memset(held, UNKNOWN, 16 * sizeof *held);
+        memset(held, NO_CALL, 16 * sizeof *held);
 }
 
 static Code *past_instruction(Code *at, long held[16]) {
@@ -80,7 +81,7 @@ static Code *past_instruction(Code *at, long held[16]) {
 /* The bytes may lie inside another instruction. Decoding falls into step within a few of those. */
 static long number_of_call(Code *start, Code *call) {
     long held[16];
-    memset(held, UNKNOWN, sizeof held);
+    memset(held, NO_CALL, sizeof held);
     Code *at = call - start > RUN_UP_BYTES ? call - RUN_UP_BYTES : start;
     while (at < call)
         at = past_instruction(at, held);
