@@ -91,3 +91,11 @@ A line that runs in order stores its changes for every call.
 A model that reads old state only for an argument that no trial had is still wrong with no error. A trial for every call finds it, at
 twice the CPU or more, so that is `--check`. A normal run tries a later call once 32 have been taken on trust and 16 times the last
 trial's length has passed. A fixed share would not do: trials hold up retirement, so one in 64 would cap a job at 64 slots.
+
+That gap is no proven limit, since a second run from the true state tells the two scripts apart. Two ways to close it were weighed, and
+neither was built or measured:
+
+| Way | What it needs |
+| --- | --- |
+| See whether a call reads a changed cell before it writes it | Page protection sees only the first access to a page, which holds many variables. Each later access needs a single step and its width decoded, and aarch64 has no single step without a tracer. |
+| Give every call a trial, many at once from foreseen states, as `variables.md` does | Twice the CPU for any model with a work array, and an image stored for each call. A clock in a variable spoils the foresight. This is the way that can work. |

@@ -16,7 +16,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import codec, digests, outlines, pieces
+from tessel.values import codec, digests, members, outlines, pieces
 from tessel.values.compare import difference
 from tessel.values.errors import CannotTravel
 from tessel.values.parts import is_stream, parts
@@ -42,7 +42,7 @@ class _Others:
                     self._copies.append((each, Piece(b"".join(encoded))))
                     room -= size
                 else:
-                    self._outlines.append((each, outlines.outline(each)))
+                    self._outlines += ((e, outlines.outline(e)) for e in (each, *_arrays_in(each)))
         self._digests = [codec.fingerprint(each) for each, _ in self._copies]
         copied = {id(each) for each, _ in self._copies}
         rest = (each for each in objects[:_MOST_OTHERS] if id(each) not in copied)
@@ -63,6 +63,12 @@ class _Others:
             if not outlines.is_same(old, new, each):
                 return each
         return next((each for each, at in self._iterators if _position(each) != at), None)
+
+
+def _arrays_in(value: Any) -> list[np.ndarray]:
+    """An object's outline may have its attributes only by their identity."""
+    found = members.mutable_objects([value], members.stop_at_pending)
+    return [each for each in found if type(each) is np.ndarray]
 
 
 def _position(iterator: Any) -> object:

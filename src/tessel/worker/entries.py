@@ -4,6 +4,7 @@ A task finds them as the script has said, or else as they were made. But what tw
 have left alike, such as a table that an object loads at its first use, stays for the next.
 """
 
+import logging
 import os
 from collections.abc import Callable
 from typing import Any
@@ -18,6 +19,7 @@ from tessel.worker.files.table import REMOVED, WRITTEN
 from tessel.worker.files.view import View
 
 _MOST_WATCHED_FILLS = 256  # In one call. Later ones are taken to have no effect.
+_Handlers = set[tuple[logging.Logger, logging.Handler]]
 
 
 class Entries:
@@ -35,6 +37,7 @@ class Entries:
         self._last: dict[Variable, int] = {}  # The digest that a task has last left.
         self._cleared: set[str] = set()  # Holders, by the running task.
         self._steady: set[Variable] = set()
+        self._handlers: dict[Variable, _Handlers] = {}  # That making an entry has added.
         self._fills = self._first = 0
         self.ticket = 0  #: The running call's.
         hooks.make_entry, hooks.name_of = self._make, self._name_of
@@ -110,6 +113,7 @@ class Entries:
 
     def _forget(self, holder: str) -> None:
         self._start = {v: value for v, value in self._start.items() if v.holder != holder}
+        self._handlers = {v: added for v, added in self._handlers.items() if v.holder != holder}
         self._cleared.add(holder)
 
     def _name_of(self, instance: object) -> str:
@@ -122,10 +126,12 @@ class Entries:
         if not (entry := variable and Entry.made_by(variable, value)):
             self._fills += 1
             before = self._fills <= _MOST_WATCHED_FILLS and (self._written(), self._checksum())
-            if type(result := compute()) in ATOMS and not before:
+            is_named = variable and before and not OBJECT.search(variable.name)
+            result = self._compute(variable, compute) if variable and is_named else compute()
+            if type(result) in ATOMS and not before:
                 return result
             entry = Entry(variable, result)
-            if variable and before:
+            if variable and before and variable not in self._handlers:
                 news = [how for path, how in self._written().items() if before[0].get(path) != how]
                 if news or self._checksum() != before[1]:
                     entry.note_effect(is_harmless_twice=not any(appends for appends, _ in news))
@@ -140,6 +146,15 @@ class Entries:
                 self._properties.append(entry)
         return entry.result
 
+    def _compute(self, variable: Variable, compute: Callable[[], Any]) -> Any:
+        """Log handlers cannot travel, so each worker adds its own, and must have them only once."""
+        for logger, handler in self._handlers.pop(variable, ()):
+            logger.removeHandler(handler)
+        before, result = _log_handlers(), compute()
+        if added := _log_handlers().difference(before, *self._handlers.values()):
+            self._handlers[variable] = added
+        return result
+
     def _written(self) -> dict[str, tuple[bool, object]]:
         """Return, for each file that the task has changed, whether it only adds, and a stamp."""
         found: dict[str, tuple[bool, object]] = {}
@@ -148,6 +163,12 @@ class Entries:
                 if entry.flags & (WRITTEN | REMOVED | How.APPENDED):
                     found[path] = bool(entry.flags & How.APPENDED), _stamp(self._view.root + path)
         return found
+
+
+def _log_handlers() -> _Handlers:
+    found = logging.root, *logging.root.manager.loggerDict.values()
+    loggers = (each for each in found if isinstance(each, logging.Logger))
+    return {(logger, handler) for logger in loggers for handler in logger.handlers}
 
 
 def _stamp(path: str) -> object:

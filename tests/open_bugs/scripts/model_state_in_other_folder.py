@@ -1,0 +1,26 @@
+#: Wrong answers
+#: State is forgotten in a library that a model needs from a folder other than its own or the
+#: script's. Load that library by name first.
+#: Shows: another stdout: exit status 0
+"""A model keeps its state in a library that lies elsewhere."""
+
+import ctypes
+import subprocess
+
+from tessel import task
+
+BUILD = """mkdir ../core ../lib
+echo 'static int heat; int add(int x) { return heat += x; }' |
+    cc -shared -fPIC -xc - -o ../core/libcore.so
+echo 'int add(int); int run(int x) { return add(x); }' |
+    cc -shared -fPIC -xc - -o ../lib/model.so -L../core -lcore -Wl,-rpath,$PWD/../core"""
+subprocess.run(BUILD, shell=True, check=True)
+model = ctypes.CDLL("../lib/model.so")
+
+
+@task
+def run(years):
+    return model.run(years)
+
+
+print([run(years) for years in range(1, 9)])
