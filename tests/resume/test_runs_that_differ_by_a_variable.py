@@ -1,4 +1,4 @@
-"""They are one job, so each undoes the last, and no update is applied twice."""
+"""A stopped member's files outlast the others' runs, and no update is applied twice."""
 
 import pytest
 
@@ -66,9 +66,10 @@ def test_a_stopped_member_is_updated_once_after_others_have_finished(run, tmp_pa
 
 def test_the_member_that_finished_goes_on_from_its_results(run, tmp_path):
     run(2)
-    assert [each.read_text() for each in tmp_path.glob("home/rolled-back/**/state1")] == ["+"]
     (tmp_path / "work/out2").rmdir()
     assert run(2) == ("++++", "0101")
+    assert [(tmp_path / "work" / name).read_text() for name in ("state1", "rows1")] == ["+", "0"]
+    assert run(1) == ("++", "01")
 
 
 def test_a_stopped_members_file_that_has_changed_since_stops_no_other(run, tmp_path):

@@ -60,7 +60,7 @@ from tessel.undo.asides import PLACEHOLDER, is_placeholder, placeholder_for
 from tessel.undo.choices import Choice, Refused
 from tessel.undo.jobs import Job
 from tessel.undo.neighbours import updated_by
-from tessel.undo.opening import adopt, begin, discard, folder_of, is_open, is_running
+from tessel.undo.opening import adopt, begin, discard, folder_of, is_open, is_running, reopen
 from tessel.undo.running import Run
 from tessel.undo.steps import Unwritten
 
@@ -80,5 +80,6 @@ __all__ = [
     "is_running",
     "paused",
     "placeholder_for",
+    "reopen",
     "updated_by",
 ]

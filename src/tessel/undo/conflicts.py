@@ -6,11 +6,11 @@ from dataclasses import replace
 from os import stat_result
 
 from tessel.undo import applying, asides, files, plans, rows, seals, stores
-from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused, named
+from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import EXEMPT, LoggedRun
 from tessel.undo.metadata import Metadata
 from tessel.undo.plans import Plan, Restyle
-from tessel.undo.records import Kind, Look, Record, changed_paths
+from tessel.undo.records import CHANGES, Kind, Look, Record, changed_paths
 from tessel.undo.rewinding import Node, Rewound
 from tessel.undo.seals import Seal
 
@@ -39,21 +39,24 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
         {path for path in paths if not files.is_within(path, choice.kept_paths)}
         for paths in (changed - set(doubtful), removed, doubtful)
     )
+    late_rows = _late_rows(records, seal, changed & {node.now for node in model.nodes})
     if not choice.undo:
-        _refuse_absorbed(records, seal, choice)
         added = changed - seal.paths.keys() - changed_paths(records)
         added -= {node.now for node in model.nodes}  # The rest lie in folders that are to go.
-        if added and run.entry.kept_for:  # The user has since chosen to go on with those.
-            choice = replace(choice, kept_paths=[*choice.kept_paths, *added])
+        # With `--keep`, the user has since chosen to go on with all of those.
+        staying = added if run.entry.kept_for else _supplied(records, seal, added)
+        if staying := staying | _refreshed_indexes(records, changed):
+            choice = replace(choice, kept_paths=[*choice.kept_paths, *staying])
             return plan_undo(run, seal, choice, notify)
-        _ask(changed - added, added, {e for e in removed if not stores.is_inside(e)}, unsure)
+        removed = {path for path in removed if not stores.is_inside(path)}
+        _ask(changed - added - late_rows.keys(), added, removed, unsure)
     if gone := [path for path in model.vanished if not stores.is_inside(path)]:
         notify(f"{named(gone)} cannot come back, since it was removed after the job changed it")
     for image in model.unused:
         os.unlink(image)  # The file would keep its second link.
     plan = plans.make(run, model, survey.own_rows, applying.FOLDER, changed | unsure)
     _keep_new_modes(plan, model, seal)
-    plan.kept = list(choice.kept_paths)
+    plan.kept, plan.late_rows = list(choice.kept_paths), late_rows
     if shared := [each.then for each in plan.rewrites if each.theirs]:
         notify(f"the rows that others added to {named(shared)} stay, and come before the job's")
     return plan
@@ -102,23 +105,49 @@ def _keep_new_modes(plan: Plan, model: Rewound, seal: Seal) -> None:
     plan.restyles = list(styles.values())
 
 
-def _refuse_absorbed(records: list[Record], seal: Seal, choice: Choice) -> None:
-    """Any reader of a killed job's SQLite database moves its write-ahead log into it.
+def _supplied(records: list[Record], seal: Seal, added: set[str]) -> set[str]:
+    """Return the files in a run's new folders that it was waiting for, and that may so stay.
 
-    The job itself has not written those pages, so there is no before-image of them.
+    It has missed them, or has left their folder empty. That folder then stays too, so the run must
+    have done nothing because it was missing, but to make it.
     """
-    changed = changed_paths(records)
-    for look in (each for each in records if each.kind == Kind.LOOK and each.a == Look.UPDATED):
-        path, ahead = look.path, seal.paths.get(f"{look.path}-wal")
-        if not ahead or not ahead.size or path in changed or path in choice.kept_paths:
-            continue
-        status = files.status_of(path)
-        if status and (status.st_size, status.st_mtime_ns) != (look.b, look.c):
-            raise Refused(
-                f"{path} was opened after the job stopped, which has made the job's changes in"
-                f" {path}-wal a part of it. They cannot be undone. Put the original there and add"
-                f" --undo. {AS_THEY_ARE}"
-            )
+    looks = ((at, each) for at, each in enumerate(records) if each.kind == Kind.LOOK)
+    missed = {each.path: at for at, each in looks if each.a == Look.MISSED}
+    own = [p for p, each in seal.paths.items() if not stat.S_ISDIR(each.mode)]
+    filled = {each for path in own for each in files.upwards(path)}
+    changes = (at for at, each in enumerate(records) if each.kind in CHANGES | {Kind.ROWS})
+    paths = ((at, records[at].path) for at in changes)
+    last = max((at for at, p in paths if p in filled or not files.is_folder(p)), default=-1)
+    wanted, empty = missed.keys() - seal.paths.keys(), seal.paths.keys() - filled
+    return {
+        path
+        for path in added
+        if files.is_within(path, wanted) or os.path.dirname(path) in empty
+        if all(missed.get(each, last) >= last for each in files.upwards(path) if each in seal.paths)
+    }
+
+
+def _refreshed_indexes(records: list[Record], changed: set[str]) -> set[str]:
+    """Git rewrites its index whenever it is asked for the status. Alone, that is no work."""
+    indexes = {path for path in changed if path.endswith("/.git/index")}
+    others = changed_paths(records) - indexes - {f"{path}.lock" for path in indexes}
+    return {
+        path
+        for path in indexes
+        if not any(files.is_within(each, {os.path.dirname(path)}) for each in others)
+    }
+
+
+def _late_rows(records: list[Record], seal: Seal, changed: set[str]) -> dict[str, int]:
+    """Return where strangers' rows begin, in the tables that a run added to and then rewrote."""
+    tables = changed & {each.path for each in records if each.kind == Kind.ROWS}
+    return {
+        path: sealed.size
+        for path in tables - _changed_meanwhile(records)
+        if (sealed := seal.paths.get(path)) and files.is_file(path)
+        if sealed.size < os.path.getsize(path)
+        and files.digest(path, 0, sealed.size) == sealed.digest
+    }
 
 
 def _ask(changed: set[str], added: set[str], removed: set[str], unsure: set[str]) -> None:

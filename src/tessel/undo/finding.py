@@ -2,14 +2,18 @@
 
 import os
 import shutil
+import stat
 from collections.abc import Iterator
+from contextlib import suppress
 
 from tessel.undo import files, flags, machines, seals, stores
 from tessel.undo.choices import AS_THEY_ARE, Choice, Refused
-from tessel.undo.jobs import Index, Job
+from tessel.undo.jobs import Index, Job, LoggedRun
 from tessel.undo.records import DESTRUCTIVE, Kind, changed_paths
 from tessel.wire import renames
 from tessel.wire.removal import remove
+
+_NO_COPIES = "no-copies"  # A stopped run's list of the folders that began with other files.
 
 
 def find(job: Job) -> Index | None:
@@ -50,6 +54,8 @@ def choose(job: Job, choice: Choice, expected: str | None) -> Index | None:
         _check_copy(job, flag)
     elif flag or expected:
         raise missing(flag.folder if flag else stores.root_for(job.directory))
+    else:
+        _check_unflagged(job)
     return index
 
 
@@ -163,10 +169,47 @@ def _check_copy(job: Job, flag: flags.Flag) -> None:
         records = run.records() if (run := index.standing()) else []
         if not any(each.kind in DESTRUCTIVE or each.kind == Kind.ROWS for each in records):
             return
-    raise Refused(
-        f"{job.directory} is a copy of {flag.directory}, made while a job was unfinished there. To"
-        f" resume that job here, add --moved-from {flag.directory}; that needs its undo log,"
-        f" {flag.folder}, in this folder or one above it. {AS_THEY_ARE}"
+    raise _copied(job, flag.directory, flag.folder)
+
+
+def _check_unflagged(job: Job) -> None:
+    """A plain copy has no flag. It is younger than a stopped job's end, and has all its files."""
+    born_ns = machines.birth_of(job.directory) or os.lstat(job.directory).st_ctime_ns
+    for folder in _stores(job, job.name.partition("-")[0], job.directory):
+        run = seal = None
+        with suppress(OSError, Refused):  # That job may be ending, or a later release's.
+            run = index.standing() if (index := Index.load(folder)) else None
+            seal = seals.load(run) if run else None
+        if not (run and seal and seal.ended_ns <= born_ns) or job.identity in run.noted(_NO_COPIES):
+            continue
+        if _has_updates_of(run, seal, job.directory):
+            raise _copied(job, run.index.directory, folder)
+        with suppress(OSError):
+            run.note(_NO_COPIES, job.identity)  # Its own job may come to leave the same files.
+
+
+def _has_updates_of(run: LoggedRun, seal: seals.Seal, directory: str) -> bool:
+    source = run.index.directory
+    own = (p for p in seal.paths if p.startswith(f"{source}/") and not stores.is_inside(p))
+    twins = {path: directory + path[len(source) :] for path in own}
+    updates = [e for e in run.records() if e.kind in DESTRUCTIVE or e.kind == Kind.ROWS]
+    updated = {path for each in updates for path in (each.path, each.other)} - set(seal.unchanged)
+    alike = (_is_copy(seal.paths[path], twin) for path, twin in twins.items())
+    return not updated.isdisjoint(twins) and all(alike)
+
+
+def _is_copy(sealed: seals.Sealed, path: str) -> bool:
+    """It may have another time, and a link may have been followed."""
+    if not (status := files.status_of(path)) or not stat.S_ISREG(sealed.mode):
+        return bool(status)
+    return sealed._replace(time_ns=status.st_mtime_ns).is_at(path, status)
+
+
+def _copied(job: Job, source: str, store: str) -> Refused:
+    return Refused(
+        f"{job.directory} is a copy of {source}, made while a job was unfinished there. To"
+        f" resume that job here, add --moved-from {source}; that needs its undo log,"
+        f" {store}, in this folder or one above it. {AS_THEY_ARE}"
     )
 
 

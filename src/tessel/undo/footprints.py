@@ -58,6 +58,11 @@ class Footprint:
             if self.has_dealt_with(path, leftover) and not self._was_only_opened(path, leftover)
         }
 
+    def perhaps_redone(self) -> set[str]:
+        """Return those that may have a stand-in. That is a reason to ask, or to be careful."""
+        free = ((p, item) for p, item in self.undone.items() if item and not files.exists(p))
+        return {path for path, item in free if self.stand_ins.may_have_one(path, item)}
+
     def missed(self, redone: set[str]) -> list[str]:
         """Return the others that a look or a listing would have met."""
         listed = self._listed - {each for path in redone for each in files.upwards(path)}

@@ -33,12 +33,31 @@ def undone_plans(index: Index) -> Iterator[tuple[LoggedRun, Plan]]:
             yield run, plans.load(run)
 
 
+def standing_after(run: LoggedRun) -> list[LoggedRun]:
+    return [each for each in run.index.logged()[run.entry.number + 1 :] if _counts(each)]
+
+
+def is_work(item: str, path: str, directory: str) -> bool:
+    """Whether a leftover is neither Tessel's own nor a temporary file."""
+    tops = {os.path.realpath(tempfile.gettempdir()), "/dev/shm"}
+    tops = {top for top in tops if not files.is_within(directory, {top})}
+    return not (files.is_within(path, tops) or _DRAFT.search(path) or asides.is_placeholder(item))
+
+
+def can_rewrite(rewrite: Rewrite) -> bool:
+    """Whether a file is still as an undo has left it."""
+    if rewrite.now != rewrite.then or not files.is_file(rewrite.then):
+        return False
+    status = lstat(rewrite.then)
+    is_as_undone = rewrite.old_time_ns in (None, status.st_mtime_ns)
+    return is_as_undone and status.st_size == rewrite.old_size and os.access(rewrite.then, os.W_OK)
+
+
 def settle(index: Index, notify: Notify, *, may_return: bool = True) -> None:
     saver, returned = Saver(index.id), list[str]()
     for run, plan in undone_plans(index):
-        later = [each for each in index.logged()[run.entry.number + 1 :] if _counts(each)]
         is_edited = may_return and looks.is_edited_since(run) and not run.entry.is_withdrawn
-        _Settling(index, plan, later, saver, returned, is_edited=is_edited).settle()
+        _Settling(index, plan, standing_after(run), saver, returned, is_edited=is_edited).settle()
         if plan.kept:
             _save_originals(run, saver, plan.kept)
     files.sync(each for path in returned for each in files.upwards(path))
@@ -111,6 +130,7 @@ class _Settling:
     def settle(self) -> None:
         for move in self._plan.leftovers():
             if files.exists(move.slot):
+                self._add_late_rows(move.slot, move.now)
                 self._settle(move.slot, move.now)
         for rewrite in self._plan.rewrites:
             if files.exists(rewrite.later):
@@ -154,7 +174,8 @@ class _Settling:
     def _returns(self, item: str, path: str) -> bool:
         if path in self._foreign:
             return not files.exists(path)
-        if not self._is_edited or self._is_temporary(path) or self._is_dealt_with(item, path):
+        is_wanted = self._is_edited and is_work(item, path, self._directory)
+        if not is_wanted or self._is_dealt_with(item, path):
             return False
         return not files.exists(path) or self._is_unused_original(path)
 
@@ -167,17 +188,14 @@ class _Settling:
         is_known = self._has_whole_logs and path in self._restored
         return is_known and not is_used and not files.is_folder(path)
 
-    def _is_temporary(self, path: str) -> bool:
-        tops = {os.path.realpath(tempfile.gettempdir()), "/dev/shm"}
-        tops = {top for top in tops if not files.is_within(self._directory, {top})}
-        return files.is_within(path, tops)
-
     def _settle_bytes(self, rewrite: Rewrite) -> None:
         path, later = rewrite.then, rewrite.later
+        self._add_late_rows(later, rewrite.now)
         kept = rows.gaps(rewrite.lost, 0, rewrite.size)
         is_untouched = not self._later.has_dealt_with(path) and files.is_file(path)
         is_untouched = is_untouched and path not in self._returned
-        if is_untouched and self._is_edited and self._can_rewrite(rewrite):
+        is_unused = is_untouched and path not in self._later.read and path not in self._foreign
+        if is_unused and self._is_edited and can_rewrite(rewrite):
             if rewrite.blocks:
                 self._saver.save_copy(path, path, stores.root_of(later))
             os.rename(later, later + _RETURNING)
@@ -191,18 +209,16 @@ class _Settling:
             if not files.starts_with(path, later):
                 self._saver.save(later, rewrite.now)
 
-    def _can_rewrite(self, rewrite: Rewrite) -> bool:
-        if (
-            rewrite.now != rewrite.then
-            or rewrite.now in self._foreign
-            or rewrite.then in self._later.read
-        ):
-            return False
-        status = lstat(rewrite.then)
-        is_as_undone = rewrite.old_time_ns in (None, status.st_mtime_ns)
-        return (
-            is_as_undone and status.st_size == rewrite.old_size and os.access(rewrite.then, os.W_OK)
-        )
+    def _add_late_rows(self, item: str, path: str) -> None:
+        """They were added after the job's last change, and so they are again."""
+        if (start := self._plan.late_rows.get(path)) is None or not files.is_file(path):
+            return
+        text, size = b"".join(files.read(item, start, lstat(item).st_size)), lstat(path).st_size
+        if size == files.load(note := f"{item}.before") or not files.exists(note):
+            files.store(note, size)
+            with open(path, "ab") as file:
+                file.write(text)
+            files.sync([path])
 
     def _save_rows(self, rewrite: Rewrite, own: list[rows.Span]) -> None:
         with open(self._saver.place_for(rewrite.now, stores.root_of(rewrite.later)), "wb") as file:

@@ -25,7 +25,7 @@ def check(run: LoggedRun, plan: Plan) -> None:
         writes = (each.path for each in other.records() if each.kind in (Kind.SIZE, Kind.ROWS))
         for path in paths.intersection(writes):
             raise _busy(path, f"the job {other.index.title!r}")
-    for path in filter(_is_open_to_write, paths - set(files.outputs())):
+    for path in filter(is_open_to_write, paths - set(files.outputs())):
         raise _busy(path, "another program")
 
 
@@ -92,7 +92,7 @@ def _live_runs(run: LoggedRun) -> Iterator[LoggedRun]:
                 yield from [other] * survivors.is_held(f"{other.folder}/alive")
 
 
-def _is_open_to_write(path: str) -> bool:
+def is_open_to_write(path: str) -> bool:
     """A lease is refused while it is. Network file systems refuse one for other reasons too."""
     with suppress(OSError), open(path, "rb") as file:
         if not _has_leases(path):

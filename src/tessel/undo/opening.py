@@ -13,6 +13,7 @@ from tessel.undo import (
     last_words,
     leftovers,
     machines,
+    members,
     neighbours,
     resuming,
     stores,
@@ -20,7 +21,7 @@ from tessel.undo import (
     tidying,
     watcher,
 )
-from tessel.undo.choices import Choice, Notify, Refused
+from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import Entry, Index, Job, LoggedRun, locked
 from tessel.undo.records import Head, Record
 from tessel.undo.running import ENDING, FINISHING, Run
@@ -31,6 +32,7 @@ def begin(
     job: Job,
     *,
     version: str = "",
+    variables: str = "",
     script: str = "",
     choice: Choice = Choice(),  # noqa: B008 (it is frozen)
     expected: str | None = None,
@@ -53,7 +55,7 @@ def begin(
             is_edited = resuming.undo(index, choice, notify, version)
         index.is_resumable = is_resumable
         logged = _add_run(index, version, os.path.realpath(script) if script else "")
-        logged.entry.is_edited = is_edited
+        logged.entry.is_edited, logged.entry.variables = is_edited, variables
         observer.attach(logged.folder)
         try:
             logged.log[Head.NOTES_GONE] = logged.entry.number > 0
@@ -69,6 +71,34 @@ def begin(
             raise
     observer.adopt()
     return run
+
+
+def reopen(job: Job, version: str, work: list[members.Work], notify: Notify) -> None:
+    """Put other members' files back, as a run of a new job that then stops."""
+    owners: dict[str, list[str]] = {}
+    for each in work:
+        owners.setdefault(each.variables, []).append(each.path)
+    notify(
+        f"a stopped run with other variables left {named([each.path for each in work])}, which"
+        " goes back in place. The same command resumes that run, and --fresh gives it up"
+    )
+    endings = [name for name in files.names_in(_folder_for(job)) if name.startswith(ENDING)]
+    run = begin(job, version=version, notify=notify)
+    try:
+        with refusing():
+            for name in endings:  # The finished job's process has still to exit.
+                files.store(f"{run.folder}/{name}", None)
+            files.store(f"{run.log_folder}/{members.OWNERS}", owners)
+            for each in work:
+                if files.exists(each.path):
+                    os.unlink(each.path)
+                os.makedirs(os.path.dirname(each.path), exist_ok=True)
+                with observer.paused():  # What comes from there is new, and does not go back there.
+                    files.move(each.saved, draft := f"{run.scratch(each.path)}/returning")
+                os.rename(draft, each.path)
+            observer.sync()
+    finally:
+        observer.detach()
 
 
 def is_open(job: Job) -> bool:
@@ -125,7 +155,7 @@ def _opened(job: Job, choice: Choice, expected: str | None, notify: Notify) -> I
             if index and (index.is_finished or choice.fresh):
                 _close(index, choice, notify)
             else:
-                _check_ending(folder, Choice(fresh=True) if index else choice)
+                _check_ending(folder, choice, index.id if index else "")
                 yield index or Index(folder, job.title, job.directory, job.identity)
                 return
         with locked(folder):
@@ -182,10 +212,13 @@ def _close(index: Index, choice: Choice, notify: Notify) -> None:
     tidying.remove_job(index, but_for=f"{index.folder}/{ending}" if index.is_finished else "")
 
 
-def _check_ending(folder: str, choice: Choice) -> None:
+def _check_ending(folder: str, choice: Choice, open_id: str = "") -> None:
     for name in files.names_in(folder):
         if name.startswith(ENDING):
-            if not (choice.fresh or choice.keep or name.endswith(f".{os.getpid()}")):
+            _, job_id, process = name.split(".")
+            if not (
+                choice.fresh or choice.keep or job_id == open_id or int(process) == os.getpid()
+            ):
                 raise Refused(
                     "the last run was stopped as it ended. Its job has finished and its files are"
                     " complete, so this run would update them twice. To do that, add --fresh"

@@ -2,11 +2,12 @@
 
 import os
 import stat
+import tempfile
 from bisect import bisect
 from collections.abc import Iterator, Sequence
 
 from tessel.intercept import observer
-from tessel.undo import files, looks, stores
+from tessel.undo import files, leftovers, looks, rows, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import EXEMPT, LoggedRun
 from tessel.undo.records import Kind, Look, Record, changed_paths
@@ -28,16 +29,7 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
             f"the last run's machine was lost, so all changes of {named(own)} until then count as"
             " that run's, and are undone"
         )
-    launchers = [
-        each.path
-        for each in records
-        if each.kind == Kind.PROGRAM and os.path.basename(each.path) in _LAUNCHERS
-    ]
-    unseen = launchers + [each.path for each in records if each.kind == Kind.UNSEEN]
-    # A unix socket leads to a service of this machine, such as the one that names accounts.
-    remote = [e for e in records if e.kind == Kind.CONNECT and not e.path.startswith(("/", "@"))]
-    loaded = (each.path for each in records if each.kind == Kind.LIBRARY)
-    libraries = list(filter(observer.makes_own_calls, loaded))
+    unseen, remote, libraries = _unseen(records), _remote(records), _libraries(records)
     if writers := unseen + [each.other for each in remote if each.a] + libraries:
         verb = "loaded" if writers[0] in libraries else "started"
         started = f"the stopped run {verb} {os.path.basename(writers[0])}"
@@ -62,6 +54,40 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
     )
 
 
+def has_effects(run: LoggedRun) -> bool:
+    """Whether a run may have done anything that an undo does not reach."""
+    return bool(_unseen(records := run.records()) or _remote(records) or _libraries(records))
+
+
+def doubled_rows(run: LoggedRun) -> list[str]:
+    """Return the tables to which an unseen writer seems to have added the same rows again."""
+    if not _unseen(run.records()):
+        return []
+    return [
+        each.then
+        for earlier, plan in leftovers.undone_plans(run.index)
+        if _unseen(earlier.records())
+        for each in plan.rewrites
+        if any(rows.are_in(each.then, each.later, [span, span]) for span in each.theirs)
+    ]
+
+
+def _unseen(records: Sequence[Record]) -> list[str]:
+    programs = (each.path for each in records if each.kind == Kind.PROGRAM)
+    launchers = [path for path in programs if os.path.basename(path) in _LAUNCHERS]
+    return launchers + [each.path for each in records if each.kind == Kind.UNSEEN]
+
+
+def _libraries(records: Sequence[Record]) -> list[str]:
+    loaded = (each.path for each in records if each.kind == Kind.LIBRARY)
+    return list(filter(observer.makes_own_calls, loaded))
+
+
+def _remote(records: Sequence[Record]) -> list[Record]:
+    """A unix socket leads to a service of this machine, such as the one that names accounts."""
+    return [e for e in records if e.kind == Kind.CONNECT and not e.path.startswith(("/", "@"))]
+
+
 def _marker(records: Sequence[Record], remote: Sequence[Record]) -> str | None:
     """Return a path that was missed before a connection, and made after it."""
     wanted = set(remote)
@@ -82,13 +108,15 @@ def _unexplained(
     new = {each.path for each in records if each.kind == Kind.NEW} | set(seal.unlogged)
     explained = changed | {os.path.dirname(path) for path in changed} | set(seal.paths)
     explained |= {os.path.dirname(run.relocate(run.entry.script)), run.relocate(run.entry.script)}
+    above = set(files.upwards(run.index.directory))
     spared = new | set(map(run.relocate, run.noted(EXEMPT)))
+    spared |= {stores.home(), os.path.realpath(tempfile.gettempdir())} - above
     outputs = {*files.outputs(), *map(run.relocate, run.entry.outputs)}
     explained |= outputs | set(map(os.path.dirname, outputs))
     used = changed | {e.path for e in records if e.kind == Kind.LOOK and e.a != Look.MISSED}
     beside = {os.path.dirname(path) for path in used if not stores.is_inside(path)}
     beside = {each for each in beside if not files.is_within(each, {run.index.directory})}
-    beside -= set(files.upwards(run.index.directory)) - set(map(os.path.dirname, changed))
+    beside -= above - set(map(os.path.dirname, changed))
     beside = {each for each in beside if os.access(each, os.W_OK) and not stores.is_common(each)}
     near = (f"{folder}/{name}" for folder in beside for name in files.names_in(folder))
     for path in *_under(run.index.directory, spared), *filter(files.is_file, near):

@@ -13,6 +13,7 @@ from tessel.undo import (
     outside,
     room,
     seals,
+    side_files,
     tidying,
 )
 from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused, named
@@ -85,6 +86,7 @@ def _undo(run: LoggedRun, choice: Choice, notify: Notify) -> bool:
         raise Refused(f"{reason}. {AS_THEY_ARE}")
     seal = sealed(run)
     outside.check(run, seal, choice, notify)
+    side_files.put_back(run, seal, choice, notify)
     is_edited = looks.has_edited_input(run, seal)
     plan = conflicts.plan_undo(run, seal, choice, notify)
     if not choice.undo:

@@ -19,7 +19,9 @@ from tessel.undo import (
     footprints,
     leftovers,
     looks,
+    members,
     neighbours,
+    outside,
     resuming,
     room,
     stores,
@@ -36,6 +38,7 @@ from tessel.undo.steps import Stays, Steps, Unwritten
 ENDING = "ending"  #: Begins the name of a file that stays from a commit until its process exits.
 _AGAIN = 99  # The status by which a script asks a batch system to submit it again.
 FINISHING = "finishing"  #: It is there from when the files are complete until the commit.
+_UNCALLED = "uncalled"  # In the folder of a kernel's run, until it calls a task.
 _MISSED = (
     "the edited script looked for {}, which the stopped run had made or changed, and did not do"
     " that again. This run is undone, and the files are as the stopped run left them. To go on from"
@@ -60,7 +63,8 @@ class Run:
         self._undone = {move.now for plan in plans for move in plan.moves}
         self._undone |= {each.now for plan in plans for each in plan.rewrites}
         self._above_undone = {each for path in self._undone for each in files.upwards(path)}
-        self._process, self._is_over = os.getpid(), False
+        self._process, self._is_over, self._has_asked = os.getpid(), False, False
+        self.others_work: list[members.Work] = []  #: After the commit: for `opening.reopen`.
         _hide_import_listings()
 
     @property
@@ -87,15 +91,26 @@ class Run:
         if job != self._index.id and not self._insists:
             raise finding.superseded()
 
-    def note_edit(self) -> None:
-        """An input that the observer has not seen differs from the last run's."""
-        self._logged.entry.is_edited = True
-        self._save_entry()
+    def set_uncalled(self, is_uncalled: bool) -> None:
+        """Say whether this is a kernel with no call yet, in which files may be edited by hand."""
+        with observer.paused():
+            note = Path(self.log_folder, _UNCALLED)
+            note.touch() if is_uncalled else note.unlink(missing_ok=True)
 
-    def note_other_variables(self) -> None:
-        """This run may miss the last one's work, as after an edit. But no leftovers return."""
-        self._logged.entry.has_other_variables = True
-        self._save_entry()
+    def check_first_call(self) -> None:
+        """Refuse once, if this kernel has not repeated the edits of one that called no task."""
+        with observer.paused():
+            for run, plan in leftovers.undone_plans(self._index):
+                if self._insists or self._has_asked or not Path(run.folder, _UNCALLED).exists():
+                    break
+                footprint = footprints.Footprint([self._logged], plan)
+                if lost := list(filter(files.exists, footprint.undone.keys() - footprint.redone())):
+                    self._has_asked = True
+                    raise Refused(
+                        f"an earlier kernel changed {named(lost)}, and was killed before it called"
+                        " a task. That was undone. Make the change again, or restart the kernel"
+                        " with --keep. To do without it, repeat this call"
+                    )
 
     def exempt(self, path: str) -> None:
         """Stop tracking a path, and all below it."""
@@ -222,6 +237,13 @@ class Run:
                     " run's change of that was kept for another script. To start from what the job"
                     " began with, add --undo. To go on from the files as they are, add --keep"
                 )
+            if self.is_resumed and (tables := outside.doubled_rows(self._logged)):
+                self._withdraw(None)
+                raise Refused(
+                    f"a program whose work Tessel cannot see has added rows to {named(tables)} for"
+                    " a second time, so this run is undone. Take its rows out, and give the same"
+                    " command again. If they are right, add --undo"
+                )
             repeated = doubts.repeated(self._logged)
             if not ((missed := looks.missed_work(self._logged, is_whole=True)) or repeated):
                 self._warn_of_another_way()
@@ -268,6 +290,8 @@ class Run:
             self._index.is_finished = self._is_over = True
             self._index.save()
             observer.finish()
+            if may_return:
+                self.others_work = members.take_out(self._index)
             leftovers.settle(self._index, self._notify, may_return=may_return)
             tidying.sweep(self._logged)
             tidying.remove_job(self._index, but_for=ending if at_exit else "")

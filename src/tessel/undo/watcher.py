@@ -14,7 +14,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from tessel.undo import files, machines, room, seals, survivors, tidying
+from tessel.undo import files, machines, room, seals, side_files, survivors, tidying
 from tessel.undo.jobs import Index, LoggedRun, try_lock
 from tessel.undo.records import Head
 
@@ -96,6 +96,7 @@ def _seal(run: LoggedRun) -> None:
         return tidying.remove_job(index)
     # If the folder was renamed meanwhile, this has seen none of its files.
     if machines.is_same(machines.identity_of(index.directory), index.identity) and not seal.is_late:
+        side_files.keep(run, seal)
         files.sync(seal.paths)  # Else a loss of power could pass for a stranger.
         run.log.sync()
         seals.save(run, seal)

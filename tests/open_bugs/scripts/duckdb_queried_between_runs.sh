@@ -1,7 +1,7 @@
-#: Wrong answers
-#: A job is killed with a DuckDB database open, and you then query that: the resume adds the job's rows again.
-#: Query a copy.
-#: Shows: FAULT: exit 0, rows 0 1 2 0 1 2 3;
+#: Correct scripts that are refused
+#: A resume, if the job was killed with a DuckDB database open, and you have since queried that. Add `--undo`. If a
+#: database, SQLite's too, has over 1 GB or its machine was lost, you need its original. Query a copy.
+#: Shows: (?s)someone else has opened it.*FAULT: exit 1, rows 0 1 2;
 # The query's close moves the job's rows from the log into the database.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w && cd w
@@ -24,5 +24,5 @@ P
 touch "$D/stop"; timeout 120 "$T" run s.py; rm "$D/stop"
 [ "$(query "select a from t")" = "0 1 2" ] || broken "the first run did not get to its stop"
 timeout 120 "$T" run s.py 2> "$D/err"; status=$?; cat "$D/err"; rows=$(query "select a from t")
-[ "$status $rows" = "0 0 1 2 3" ] || { [ "$rows" = "0 1 2" ] && refused $status "$D/err"; }
+[ "$status $rows" = "0 0 1 2 3" ]
 verdict $? "exit $status, rows $rows; line by line: 0 1 2 3"

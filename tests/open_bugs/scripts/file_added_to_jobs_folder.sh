@@ -1,7 +1,7 @@
 #: Correct scripts that are refused
-#: A resume, if you have added a file to a folder that the job made. Add `--keep` and that file.
-#: Shows: (?s)FAULT: exit 1.*data/input to a folder that the stopped job made
-# The script makes a folder, and stops for want of an input there. The user supplies it. 0.3.2 went on.
+#: A resume, if you have added a file to a folder that the job made and filled, and the job had not looked for it.
+#: Add `--keep` and that file.
+#: Shows: (?s)FAULT: exit 1.*data/notes to a folder that the stopped job made
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w && cd w
 cat > s.py <<P
@@ -10,11 +10,11 @@ import os, tessel
 def step(i):
     return i
 os.makedirs("data", exist_ok=True)
-print(tessel.sync(step(1)))
-if not os.path.exists("data/input"):
+print(tessel.sync(step(1)), file=open("data/output", "w"))
+if os.path.exists("$D/stop"):
     raise RuntimeError("stop here")
 P
 stopped "$T" run s.py
-echo 3 > data/input
+echo 3 > data/notes
 timeout 120 "$T" run s.py; status=$?
 verdict $status "exit $status"

@@ -1,15 +1,15 @@
 #: Correct scripts that are refused
-#: A resume, if the script has run another Tessel job as a program. Add `--undo`.
-#: Shows: FAULT: exit 1, the rows are A B
-# Two jobs append a row each to one table while both run. The first stops, and is resumed. control: no second job.
+#: A resume, if the script has run another Tessel job as a program, and that changed files of its own. Add `--undo`.
+#: Shows: (?s)FAULT: exit 1.*result changed with no record
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
-echo 'import tessel; print("B", file=open("rows", "a"))' > b.py
+mkdir w && cd w
+echo 'import tessel; print("B", file=open("result", "w"))' > b.py
 cat > a.py <<P
 import os, subprocess, tessel
-print("A", file=open("rows", "a"))
-if not os.path.exists(tessel.untracked("go")):
-    "$2" or subprocess.run(["$T", "run", "b.py"], check=True)
+subprocess.run(["$T", "run", "b.py"], check=True)
+if os.path.exists("$D/stop"):
     raise RuntimeError("stop here")
 P
-"$T" run a.py 2> err; grep -q "stop here" err || broken "$(cat err)"; touch go; "$T" run a.py 2> err; status=$?
-[ "$status $(grep -c A rows)" = "0 1" ]; verdict $? "exit $status, the rows are $(xargs < rows)"
+stopped "$T" run a.py
+timeout 120 "$T" run a.py; status=$?
+verdict $status "exit $status"

@@ -1,7 +1,7 @@
-#: Wrong answers
-#: After a killed kernel, a kernel that calls no task rewrites a file that the job updates, and is killed too:
-#: the next one undoes that edit, and saves it. To keep it, set `TESSEL_RESUME=keep`.
-#: Shows: FAULT: the state is 102
+#: Correct scripts that are refused
+#: A notebook's first call, if the last kernel changed an old file and was killed before it called a task. Make the
+#: change again, or set `TESSEL_RESUME=keep`.
+#: Shows: (?s)was killed before it called a task.*FAULT: the state is 50
 # A named notebook's kernel is killed. In the next, a cell reads the state file and sets it to 50, with no call,
 # and that kernel is killed too. Right: the third starts from 50, as on 0.3.0. control: the first kernel is not killed.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
@@ -22,4 +22,4 @@ kernel "step(state); step(state); tessel.barrier(); $end"
 kernel 'state.write_text("50"); os.kill(os.getpid(), 9)'
 [ "$(cat state)" = 50 ] || broken "$(cat "$D/out")"
 kernel 'step(state); step(state); tessel.barrier()'
-[ "$(cat state)" = 52 ]; verdict $? "the state is $(cat state); line by line 52"
+cat "$D/out"; [ "$(cat state)" = 52 ]; verdict $? "the state is $(cat state); line by line 52"

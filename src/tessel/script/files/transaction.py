@@ -29,6 +29,7 @@ from tessel.values import untracked
 from tessel.values.finalizers import flush_open_files
 from tessel.values.software import cache_folders, installed_folders
 from tessel.wire.job_names import EARLIER_RELEASE
+from tessel.wire.variables import ignored_variables
 from tessel.wire.wording import as_text
 
 _NOTE = "undo.%d"  # Each time that a kept job is taken up, it has another.
@@ -64,6 +65,7 @@ def begin(
         earlier = converting.Ledger(ready.job_id, ready.notes, home if ready.since == 1 else "")
     if current and current.job.title != job.title:  # A cell has named the job since the import.
         current.end_without_job()
+    is_first_call = current is not None
     if not current:
         current = Transaction(options, job, token, title, earlier)
     elif earlier and not (current.run.is_resumed or current.run.keeps or options.fresh):
@@ -72,9 +74,9 @@ def begin(
     elif token and not current.run.keeps:
         with current.refusing():
             current.run.check(token)
-    if link and note and note[2] != str(link.ready().salt):
-        with unwatched:
-            current.run.note_other_variables()
+    if is_first_call:
+        with current.refusing():
+            current.run.check_first_call()
     return current
 
 
@@ -95,7 +97,7 @@ def _check_length(job: undo.Job, link: Link) -> None:
 
 
 def _note_in(link: Link) -> list[str]:
-    """Return the last run's name for the log, its token, and the mark of its variables."""
+    """Return the last run's name for the log, and its token."""
     ready = link.ready()
     return list(json.loads(ready.notes.get(_NOTE % ready.since, b"[]")))
 
@@ -117,7 +119,7 @@ class Transaction:
     ) -> None:
         self.job, self._has_flags = job, options.has_flags
         self._link: Link | None = None
-        self._length = 0
+        self._length, self._version = 0, _version_of(options)
         self._is_noted, self._noting = False, threading.Lock()
         choice = undo.Choice(
             keep=options.keep,
@@ -131,7 +133,8 @@ class Transaction:
             doubts = converting.convert(job, title, earlier, choice, print_notice)
             self.run = undo.begin(
                 job,
-                version=_version_of(options),
+                version=self._version,
+                variables=_digest_of_variables(),
                 script=os.path.realpath(options.script) if options.script.name else "",
                 choice=choice,
                 exempt=_exempt(options, job.directory),
@@ -142,6 +145,8 @@ class Transaction:
             doubts.save(self.run.folder)
             programs.install(self.run)
         untracked.listeners.append(self.run.exempt)
+        if not options.script.name and "IPython" in sys.modules:
+            self.run.set_uncalled(True)
 
     @contextmanager
     def refusing(self) -> Iterator[None]:
@@ -155,6 +160,7 @@ class Transaction:
     def join(self, link: Link) -> None:
         """The job has started on a cluster."""
         self._link = link
+        self.run.set_uncalled(False)
         link.when_ready(lambda ready: self.run.exempt(ready.spool))
         link.on_recorded = partial(self._keep_length, link)
         listen(dict.fromkeys(("os.kill", "os.killpg"), lambda event: programs.saw_signal(*event)))
@@ -174,7 +180,7 @@ class Transaction:
             return
         with self._noting:
             if not self._is_noted:
-                note = self.job.title, self.run.token, str(link.ready().salt)
+                note = self.job.title, self.run.token
                 link.note(_NOTE % link.ready().since, json.dumps(note).encode())
                 self._is_noted = True
                 _ended_elsewhere(self.job).unlink(missing_ok=True)
@@ -199,6 +205,9 @@ class Transaction:
         self._end(leaves_job=leaves_job)
         with unwatched:
             self.run.commit()
+        if self.run.others_work:
+            with self.refusing():
+                undo.reopen(self.job, self._version, self.run.others_work, print_notice)
 
     def end_without_job(self) -> None:
         """A notebook has called no task. What it wrote stands, or else the last kernel's work."""
@@ -246,6 +255,14 @@ def _exempt(options: RunOptions, directory: str) -> list[str]:
     paths = [*installed_folders(), *cache_folders(), *(str(path) for path in own if path)]
     real = {os.path.realpath(path) for path in paths} - {"/dev"}  # The observer tracks /dev/shm.
     return [*untracked.paths, *(p for p in real if not f"{directory}/".startswith(p + "/"))]
+
+
+def _digest_of_variables() -> str:
+    """A batch job's shell adds the same folders to a path again, which makes no difference."""
+    ignored = ignored_variables(os.environb, ())
+    counted = sorted(name for name in os.environ if not ignored.fullmatch(name))
+    values = [(name, *dict.fromkeys(os.environ[name].split(":"))) for name in counted]
+    return xxhash.xxh3_64_hexdigest(ascii(values).encode())
 
 
 def _version_of(options: RunOptions) -> str:

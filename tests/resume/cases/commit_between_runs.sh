@@ -1,8 +1,5 @@
-#: Correct scripts that are refused
-#: A resume, if the script runs `git status` and you have since made a commit. Add `--keep .git/index`.
-#: Shows: (?s)FAULT: exit 1.*/index, and so has someone else
-# `git status` rewrites the index if a file's time has changed. 0.3.2 went on.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+# `git status` rewrites the index if a file's time has changed.
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER
 command -v git >/dev/null || needs git
 commit() { git add "$1" && git -c user.name=a -c user.email=a@example.org commit -qm "$1" || broken "no commit"; }
 mkdir w && cd w && git init -q

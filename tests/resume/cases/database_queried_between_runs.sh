@@ -1,9 +1,5 @@
-#: Correct scripts that are refused
-#: A resume, if the job was killed with a SQLite database in WAL mode open, and you have since queried that.
-#: Query a copy.
-#: Shows: FAULT: exit 1, rows 0 1 2;
-# The query's close moves the job's rows from the log into the database. 0.3.2 put the database back.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+# The query's close moves the job's rows from the log into the database.
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER
 mkdir w && cd w
 query() { "$PYTHON" -c '
 import sqlite3, sys
@@ -25,6 +21,9 @@ for i in range(4):
 connection.close()
 P
 touch "$D/stop"; timeout 120 "$T" run s.py; rm "$D/stop"
+await "$("$PYTHON" -c '
+import json, os
+print(json.loads(os.getxattr(".", next(n for n in os.listxattr(".") if "tessel-undo" in n)))[0])')/run-0/seal"
 [ "$(query "select a from t")" = "0 1 2" ] || broken "the first run did not get to its stop"
 timeout 120 "$T" run s.py; status=$?; rows=$(query "select a from t")
 [ "$status $rows" = "0 0 1 2 3" ]; verdict $? "exit $status, rows $rows; line by line: 0 1 2 3"

@@ -1,8 +1,5 @@
-#: Correct scripts that are refused
-#: A resume, if the script appends to a file and then rewrites it, and you have added a row since the stop.
-#: Shows: FAULT: exit 1, history: old 1 mine
-# The script adds to a history file and drops repeated rows. After the stop, the user adds a row. 0.3.0 went on.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+# The script adds to a history file and drops repeated rows. After the stop, the user adds a row.
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER
 mkdir w && cd w && echo old > history && sleep 1
 cat > s.py <<P
 import os, pathlib, tessel
