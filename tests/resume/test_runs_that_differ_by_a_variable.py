@@ -77,6 +77,9 @@ def test_a_stopped_members_file_that_has_changed_since_stops_no_other(run, tmp_p
     (tmp_path / "work/state1").write_text("+ and more")
     assert run(3) == ("++", "01")
     assert (tmp_path / "work/state1").read_text() == "+ and more"
+    with pytest.raises(AssertionError, match="state1, and so has someone else"):
+        run(1)
+    assert run(1, "--keep=state1") == ("+ and more++", "01")
 
 
 def test_a_stage_that_only_reads_a_stopped_ones_files_needs_keep(cluster, tmp_path):

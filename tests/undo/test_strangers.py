@@ -120,12 +120,16 @@ def test_a_file_added_to_the_jobs_folder_comes_back(project):
     assert [project.read(name) for name in ("tas", "out/plot")] == ["27", "mine"]
 
 
-def test_the_job_is_not_said_to_have_changed_a_file_that_you_added(project):
-    project.write('os.makedirs("data", exist_ok=True); stop(); print(open("data/in").read())')
+@pytest.mark.parametrize("look", ['os.path.exists("data/in")', 'bool(os.listdir("data"))'])
+@pytest.mark.parametrize("more", ["pass", 'open("rows", "a").write("x")'])
+def test_an_input_that_the_job_was_waiting_for_stays(project, look, more):
+    project.write(f'if not os.path.exists("data"): os.mkdir("data"); {more}\nprint({look})')
     project.stop()
     project.write(**{"data/in": "3"})
-    assert f"has added {project / 'data/in'} to a folder" in project.refusal()
-    assert project.run("--keep-path", "data/in").stdout == "3\n"
+    flags = ["--keep-path", "data/in"] * (more != "pass")  # With the folder, it would be skipped.
+    if flags:
+        assert f"has added {project / 'data/in'} to a folder" in project.refusal()
+    assert project.run(*flags).stdout == "True\n"
 
 
 def test_a_kept_file_keeps_its_folder_and_nothing_else(project):
@@ -330,8 +334,8 @@ def test_others_folders_in_a_temporary_folder_of_the_jobs_stay(project):
     assert [path.name for path in sorted(shared.glob("mpi/**"))] == ["mpi", "theirs", "session"]
 
 
-@pytest.mark.parametrize("is_read", [False, True])
-def test_rows_that_a_reader_has_moved_into_a_database_are_not_added_twice(project, is_read):
+@pytest.mark.parametrize("use", ["none", "query", "insert", "query with no seal"])
+def test_rows_that_a_reader_has_moved_into_a_database_are_not_added_twice(project, use):
     def query(text):
         with closing(sqlite3.connect(project / "db")) as base:
             return base.execute(text).fetchall()
@@ -345,11 +349,15 @@ def test_rows_that_a_reader_has_moved_into_a_database_are_not_added_twice(projec
         """
     )
     project.stop()
-    if is_read:
-        query("select * from t")
-        assert "db-wal" in project.refusal()
-    else:
-        project.run()
+    if use == "query with no seal":
+        project.lose_seal()
+        (project.runs()[-1] / "open/list").unlink()
+    if use != "none":
+        query("create table mine as select 2" if use == "insert" else "select * from t")
+    if use in ("insert", "query with no seal"):
+        assert "someone else has opened it" in project.refusal()
+    if use != "query with no seal":
+        project.run(*["--undo"] * (use == "insert"))
     assert query("select * from t") == [(1,)]
 
 

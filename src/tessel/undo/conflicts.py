@@ -2,6 +2,7 @@
 
 import os
 import stat
+from collections.abc import Collection
 from dataclasses import replace
 from os import stat_result
 
@@ -15,8 +16,13 @@ from tessel.undo.rewinding import Node, Rewound
 from tessel.undo.seals import Seal
 
 
-def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Plan:
-    """Refuse if that would undo a stranger's change, unless the user has chosen to."""
+def plan_undo(
+    run: LoggedRun, seal: Seal, choice: Choice, notify: Notify, others: Collection[str] = ()
+) -> Plan:
+    """Refuse if that would undo a stranger's change, unless the user has chosen to.
+
+    `others` are the paths of other members than the next run's. Their changes just stay.
+    """
     doubtful = [path for path in seal.doubtful if files.exists(path)]
     records = run.records() + seals.as_new(seal.unlogged + doubtful)
     kept = [*choice.kept_paths, *_untracked(run, records), *_others_temporaries(run, records, seal)]
@@ -45,9 +51,10 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
         added -= {node.now for node in model.nodes}  # The rest lie in folders that are to go.
         # With `--keep`, the user has since chosen to go on with all of those.
         staying = added if run.entry.kept_for else _supplied(records, seal, added)
+        staying = staying | (changed | removed).intersection(others)
         if staying := staying | _refreshed_indexes(records, changed):
             choice = replace(choice, kept_paths=[*choice.kept_paths, *staying])
-            return plan_undo(run, seal, choice, notify)
+            return plan_undo(run, seal, choice, notify, others)
         removed = {path for path in removed if not stores.is_inside(path)}
         _ask(changed - added - late_rows.keys(), added, removed, unsure)
     if gone := [path for path in model.vanished if not stores.is_inside(path)]:

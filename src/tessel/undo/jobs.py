@@ -63,7 +63,8 @@ class Entry:
     began_ns: int  #: By the file system's clock.
     outputs: list[str]  #: Its standard output and error, which are not tracked.
     is_edited: bool = False  #: Its inputs differ from those of the run before.
-    variables: str = ""  #: A digest. Others may be an edit, or another member's run.
+    variables: str = ""  #: A digest of those that count.
+    has_other_variables: bool = False  #: That may be an edit, or another member's run.
     status: int | None = None  #: What the script itself exited with, if it did.
     is_withdrawn: bool = False  #: It undid itself as it ended, so `--keep` does not bring it back.
     kept_for: str = ""  #: The `version` that was given `--keep`, to go on from its files.

@@ -132,7 +132,8 @@ def is_edited_since(run: LoggedRun) -> bool:
 
 def may_differ_from(run: LoggedRun) -> bool:
     """The same, or other variables."""
-    return is_edited_since(run) or run.index.runs[-1].variables != run.entry.variables
+    later = run.index.runs[run.entry.number + 1 :]
+    return is_edited_since(run) or any(each.has_other_variables for each in later)
 
 
 def _looks(records: Sequence[Record]) -> list[Record]:

@@ -9,9 +9,11 @@ import os
 from typing import NamedTuple
 
 from tessel.undo import applying, files, leftovers, seals, stores
+from tessel.undo.choices import Choice, Refused
 from tessel.undo.footprints import Footprint
 from tessel.undo.jobs import Index, LoggedRun
 from tessel.undo.plans import Plan
+from tessel.undo.records import changed_paths
 from tessel.undo.saving import Saver
 
 OWNERS = "owners"  #: In the folder of such a run: its paths, by the variables that made them.
@@ -22,7 +24,23 @@ class Work(NamedTuple):
 
     variables: str
     path: str
-    saved: str  #: Where it waits. After a kill it stays there, like any that is saved.
+    #: Where it waits. After a kill it stays there, like any that is saved. One that a stranger has
+    #: changed has none: it has stayed in place, for its own member to ask about.
+    saved: str
+
+
+def others_paths(run: LoggedRun, seal: seals.Seal, variables: str, choice: Choice) -> set[str]:
+    """Return those of other members than this one. Refuse if one of its own cannot be undone."""
+    noted = files.load(f"{run.folder}/{OWNERS}") or {}
+    owners = {owner: set(map(run.relocate, paths)) for owner, paths in noted.items()}
+    changed = changed_paths(run.records()) if owners else set()
+    for path in owners.pop(variables, set()) - seal.paths.keys():
+        if not (choice.undo or files.is_within(path, {*changed, *choice.kept_paths})):
+            raise Refused(
+                f"the stopped job changed {path}, and so has someone else. An earlier run has saved"
+                f" its original. Put there what this run is to start from, and add --keep {path}"
+            )
+    return set[str]().union(*owners.values())
 
 
 def take_out(index: Index) -> list[Work]:
@@ -42,6 +60,9 @@ def take_out(index: Index) -> list[Work]:
                 for path in paths - redone - found.keys():
                     if saved := _save(run, plan, path, footprint.undone[path], saver):
                         found[path] = Work(variables, path, saved)
+                for path in map(run.relocate, noted) if owners else ():
+                    if path in plan.kept or (seal and path not in seal.paths):
+                        found.setdefault(path, Work(variables, path, ""))
             judged.update([variables] * bool(paths))
     saver.report(lambda text: None)
     return list(found.values())

@@ -39,6 +39,7 @@ def begin(
     exempt: Iterable[str] = (),
     notify: Notify,
     is_resumable: bool = True,
+    with_open_files: bool = True,
 ) -> Run:
     """Undo the job's last run, and start to observe this process as its next.
 
@@ -52,10 +53,11 @@ def begin(
         if choice.keep:
             resuming.keep(index, choice, notify, version)
         else:
-            is_edited = resuming.undo(index, choice, notify, version)
+            is_edited = resuming.undo(index, choice, notify, version, variables)
         index.is_resumable = is_resumable
         logged = _add_run(index, version, os.path.realpath(script) if script else "")
         logged.entry.is_edited, logged.entry.variables = is_edited, variables
+        logged.entry.has_other_variables = index.runs[-2:][0].variables != variables
         observer.attach(logged.folder)
         try:
             logged.log[Head.NOTES_GONE] = logged.entry.number > 0
@@ -69,7 +71,8 @@ def begin(
         except BaseException:
             observer.detach()
             raise
-    observer.adopt()
+    if with_open_files:
+        observer.adopt()
     return run
 
 
@@ -83,7 +86,7 @@ def reopen(job: Job, version: str, work: list[members.Work], notify: Notify) -> 
         " goes back in place. The same command resumes that run, and --fresh gives it up"
     )
     endings = [name for name in files.names_in(_folder_for(job)) if name.startswith(ENDING)]
-    run = begin(job, version=version, notify=notify)
+    run = begin(job, version=version, notify=notify, with_open_files=False)
     try:
         with refusing():
             for name in endings:  # The finished job's process has still to exit.

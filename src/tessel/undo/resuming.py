@@ -9,6 +9,7 @@ from tessel.undo import (
     finding,
     looks,
     machines,
+    members,
     neighbours,
     outside,
     room,
@@ -35,14 +36,14 @@ def complete_steps(index: Index, notify: Notify) -> None:
         saver.report(notify)
 
 
-def undo(index: Index, choice: Choice, notify: Notify, version: str) -> bool:
+def undo(index: Index, choice: Choice, notify: Notify, version: str, variables: str) -> bool:
     """Undo the run that stands. Return whether an input of it has been edited."""
     complete_steps(index, notify)
     released = _released(index, choice, version)
-    is_edited = _undo(run, choice, notify) if (run := index.standing()) else False
+    is_edited = _undo(run, choice, notify, variables) if (run := index.standing()) else False
     for run in released:
         run.entry.state = State.STANDS
-        is_edited |= _undo(run, choice, notify)
+        is_edited |= _undo(run, choice, notify, variables)
     if any(each.state == State.KEPT for each in index.runs):
         notify("the files are back as they were when --keep was last given")
     return is_edited
@@ -80,7 +81,7 @@ def _has_changes(run: LoggedRun) -> bool:
     return any(record.kind in CHANGES for record in run.log.records())
 
 
-def _undo(run: LoggedRun, choice: Choice, notify: Notify) -> bool:
+def _undo(run: LoggedRun, choice: Choice, notify: Notify, variables: str) -> bool:
     index = run.index
     if reason := room.explain(run):
         raise Refused(f"{reason}. {AS_THEY_ARE}")
@@ -88,7 +89,8 @@ def _undo(run: LoggedRun, choice: Choice, notify: Notify) -> bool:
     outside.check(run, seal, choice, notify)
     side_files.put_back(run, seal, choice, notify)
     is_edited = looks.has_edited_input(run, seal)
-    plan = conflicts.plan_undo(run, seal, choice, notify)
+    others = members.others_paths(run, seal, variables, choice)
+    plan = conflicts.plan_undo(run, seal, choice, notify, others)
     if not choice.undo:
         neighbours.check(run, plan)
     _warn_of_circles(run, seal, notify)
