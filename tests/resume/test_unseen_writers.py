@@ -60,5 +60,4 @@ def test_a_folder_that_one_line_looks_for_and_makes_keeps_what_the_user_adds(stu
     lines = 'os.path.isdir("new") or os.makedirs("new")\nprint(os.listdir("new"))'
     study.fail(lines)
     write_files(study.work, {"new/mine": ""})
-    assert "--keep " in study.run(lines, status=1).stderr
-    assert study.run(lines, "--keep", "new/mine").stdout == "['mine']\n"
+    assert study.run(lines).stdout == "['mine']\n"

@@ -189,13 +189,17 @@ def _check_unflagged(job: Job) -> None:
 
 
 def _has_updates_of(run: LoggedRun, seal: seals.Seal, directory: str) -> bool:
+    """Equal bytes are no proof. So it must lie beside the job's folder, or have its times too."""
     source = run.index.directory
     own = (p for p in seal.paths if p.startswith(f"{source}/") and not stores.is_inside(p))
     twins = {path: directory + path[len(source) :] for path in own}
     updates = [e for e in run.records() if e.kind in DESTRUCTIVE or e.kind == Kind.ROWS]
     updated = {path for each in updates for path in (each.path, each.other)} - set(seal.unchanged)
     alike = (_is_copy(seal.paths[path], twin) for path, twin in twins.items())
-    return not updated.isdisjoint(twins) and all(alike)
+    times = ((seal.paths[p].time_ns, files.status_of(twins[p])) for p in updated & twins.keys())
+    is_beside = os.path.dirname(source) == os.path.dirname(directory)
+    is_related = any(is_beside or (s and s.st_mtime_ns in (t, t - t % 10**9)) for t, s in times)
+    return is_related and all(alike)
 
 
 def _is_copy(sealed: seals.Sealed, path: str) -> bool:

@@ -92,7 +92,7 @@ def reopen(job: Job, version: str, work: list[members.Work], notify: Notify) -> 
             for name in endings:  # The finished job's process has still to exit.
                 files.store(f"{run.folder}/{name}", None)
             files.store(f"{run.log_folder}/{members.OWNERS}", owners)
-            for each in work:
+            for each in (each for each in work if each.saved):
                 if files.exists(each.path):
                     os.unlink(each.path)
                 os.makedirs(os.path.dirname(each.path), exist_ok=True)

@@ -1,6 +1,6 @@
 #: Proven limits
-#: A copy of a stopped job's files starts a new job on them, half updated, if it has no extended attributes and the
-#: undo log is in no folder above it. Copy with `cp -a` or `rsync -X`, or give `--moved-from`.
+#: A copy of a stopped job's files that has no extended attributes starts a new job on them, half updated, unless it
+#: lies beside the job's folder, or has its times and the undo log above it. Give `--moved-from`.
 #: Shows: FAULT: exit 0, state.txt is 115
 # See journal/edits-between-runs.md: a new folder whose input is 105 has the same bytes.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

@@ -205,9 +205,12 @@ class Transaction:
         self._end(leaves_job=leaves_job)
         with unwatched:
             self.run.commit()
-        if self.run.others_work:
-            with self.refusing():
-                undo.reopen(self.job, self._version, self.run.others_work, print_notice)
+            if work := self.run.others_work:
+                try:
+                    undo.reopen(self.job, self._version, work, print_notice)
+                except undo.Refused as refusal:  # Another status would have this job run again.
+                    where = os.path.commonpath([each.saved for each in work if each.saved] or "/")
+                    print_notice(f"some stay in {where} instead ({refusal.__cause__ or refusal})")
 
     def end_without_job(self) -> None:
         """A notebook has called no task. What it wrote stands, or else the last kernel's work."""
