@@ -113,7 +113,7 @@ class Session(engine.Engine):
             lambda: self._output.cleared(),
         )
         self._files.retirer.is_void = self._failures.is_void
-        self._output = Output(link)
+        self._output = Output(link, begun.draft)
         watch(self._output)
         gate.watch(self._files)
         self._waiter: Waiter | None = None
@@ -266,12 +266,17 @@ class Session(engine.Engine):
             if self._embedded and self._is_finished:  # A listed job must still have its log.
                 self._embedded.dismiss(discard=not keep, keep=keep)
         self._close("the job has ended")
+        self._transaction.repeat_if_analysis()
+        self.end_draft()
         if self._report and summary:
             try:
                 self._report.write_text(json.dumps(self._figures(summary), indent=2) + "\n")
             except OSError as trouble:  # Another status would have a finished job run again.
                 self._link.on_notice(f"cannot write {self._report}: {trouble.strerror}")
         return error
+
+    def end_draft(self) -> None:
+        self._output.end_draft()
 
     def _close_output(self, error: BaseException | None) -> None:
         """Raise if any of it could not be written. Python would find that out too late."""

@@ -56,6 +56,7 @@ comes down and its stores go. If that is cut off, the next run completes it, and
 """
 
 from tessel.intercept.observer import paused
+from tessel.undo.analyses import Analysis
 from tessel.undo.asides import PLACEHOLDER, is_placeholder, placeholder_for
 from tessel.undo.choices import Choice, Refused
 from tessel.undo.jobs import Job
@@ -66,6 +67,7 @@ from tessel.undo.steps import Unwritten
 
 __all__ = [
     "PLACEHOLDER",
+    "Analysis",
     "Choice",
     "Job",
     "Refused",

@@ -15,7 +15,8 @@ class Refused(RuntimeError):
 @dataclass(frozen=True)
 class Choice:
     keep: bool = False  #: Go on from the files as they are.
-    kept_paths: Sequence[str] = ()  #: The same, for these paths only.
+    is_presumed: bool = False  #: That was not the user's choice. See `analyses`.
+    kept_paths: Sequence[str] = ()  #: Keep these paths only.
     undo: bool = False  #: Undo without asking, and save whatever is in the way.
     fresh: bool = False  #: Give the job up, and begin another from the files as they are.
     moved_from: str | None = None  #: Where the working directory was.

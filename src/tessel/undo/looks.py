@@ -86,6 +86,13 @@ def overtaken(records: Sequence[Record]) -> list[str]:
     return found
 
 
+def undone_before(run: LoggedRun) -> list[LoggedRun]:
+    """Return the runs whose work was undone for this one, newest first."""
+    earlier = reversed(run.index.logged()[: run.entry.number])
+    since = takewhile(lambda each: each.entry.state != State.KEPT, earlier)
+    return [each for each in since if not each.entry.is_withdrawn]
+
+
 def missed_work(
     run: LoggedRun, *, is_whole: bool, error: str = "", is_edited: bool = True
 ) -> tuple[LoggedRun, list[str]] | None:
@@ -95,18 +102,15 @@ def missed_work(
     its `error` names one. Without `is_edited`, ask the same of a run in which no edit shows. That
     must have made none of them.
     """
-    since = takewhile(lambda each: each.entry.state != State.KEPT, reversed(run.index.logged()))
-    undone = [each for each in since if each.entry.number < run.entry.number]
-    undone = [each for each in undone if not each.entry.is_withdrawn]
-    if not (undone := [each for each in undone if may_differ_from(each) == is_edited]):
-        return None
-    for earlier in undone:
+    is_doubtful = False
+    for earlier in (each for each in undone_before(run) if may_differ_from(each) == is_edited):
         footprint = Footprint([run], plans.load(earlier))
         missed = footprint.missed(again := footprint.redone())
         if again and not is_edited:
             continue
-        if again and not is_whole:
-            return (earlier, missed) if (missed := named_in(error, missed)) else None
+        is_doubtful |= bool(again) and not is_whole
+        if is_doubtful:
+            missed = named_in(error, missed)
         if missed:
             return earlier, missed
     return None

@@ -23,6 +23,8 @@ from tessel.undo.records import CHANGES, IS_AHEAD, Head, changed_paths
 from tessel.undo.saving import Saver
 from tessel.undo.seals import Seal
 
+_PRESUMED = "an analysis"  # As `kept_for`: the user has not chosen this, so it lasts for one run.
+
 
 def complete_steps(index: Index, notify: Notify) -> None:
     """Finish an undo, or the reverse of one, that has begun."""
@@ -58,7 +60,7 @@ def _released(index: Index, choice: Choice, version: str) -> list[LoggedRun]:
     runs, found = index.logged(), list[LoggedRun]()
     for run in (each for each in reversed(runs) if each.entry.state == State.KEPT):
         entry = run.entry
-        if any(map(_has_changes, runs[entry.number + 1 :])):
+        if entry.kept_for != _PRESUMED and any(map(_has_changes, runs[entry.number + 1 :])):
             if entry.kept_for in (entry.version, version) or not files.exists(run.log.file):
                 break
             if version != entry.version and not choice.undo:
@@ -74,6 +76,7 @@ def changed_again(run: LoggedRun) -> set[str]:
         if kept.entry.kept_for in (kept.entry.version, run.entry.version):
             break
         paths |= changed_paths(kept.records())
+        paths.update(seal.paths if (seal := seals.load(kept)) else ())
     return set(filter(files.is_file, paths and paths & changed_paths(run.records())))
 
 
@@ -117,7 +120,7 @@ def keep(index: Index, choice: Choice, notify: Notify, version: str = "") -> Non
             run = earlier
     if run.log[IS_AHEAD] and choice.asks:
         _ask_if_uneven(run, choice)
-    run.entry.state, run.entry.kept_for = State.KEPT, version
+    run.entry.state, run.entry.kept_for = State.KEPT, _PRESUMED if choice.is_presumed else version
 
 
 def _ask_if_uneven(run: LoggedRun, choice: Choice) -> None:

@@ -12,6 +12,7 @@ from pathlib import Path
 from tessel.intercept import observer
 from tessel.intercept.layout import HEAD_BYTES
 from tessel.undo import (
+    analyses,
     asides,
     files,
     finding,
@@ -52,7 +53,8 @@ class Run:
         self.folder = logged.index.folder  #: It lasts over runs, and goes at the commit.
         self.log_folder = logged.folder
         self.token = flags.token_of(logged.index)  #: Names this run, for `check`.
-        self.keeps, self._insists = choice.keep, choice.undo or choice.keep
+        self.keeps = choice.keep
+        self._insists = choice.undo or (choice.keep and not choice.is_presumed)
         self.is_resumed, self.began_ns = logged.entry.number > 0, logged.entry.began_ns
         with open(logged.log.file, "r+b") as log:
             self._head = memoryview(mmap.mmap(log.fileno(), HEAD_BYTES)).cast("q")
@@ -65,6 +67,7 @@ class Run:
         self._above_undone = {each for path in self._undone for each in files.upwards(path)}
         self._process, self._is_over, self._has_asked = os.getpid(), False, False
         self.others_work: list[members.Work] = []  #: After the commit: for `opening.reopen`.
+        self._outlook = analyses.Outlook(logged)
         _hide_import_listings()
 
     @property
@@ -90,6 +93,11 @@ class Run:
             raise finding.stale(self._index)
         if job != self._index.id and not self._insists:
             raise finding.superseded()
+
+    def has_missed(self) -> bool | None:
+        """Whether this run looks like an analysis by now. None if it cannot be one."""
+        with observer.paused():
+            return None if self._insists or self._is_over else self._outlook.has_missed()
 
     def set_uncalled(self, is_uncalled: bool) -> None:
         """Say whether this is a kernel with no call yet, in which files may be edited by hand."""
@@ -248,14 +256,14 @@ class Run:
             if not ((missed := looks.missed_work(self._logged, is_whole=True)) or repeated):
                 self._warn_of_another_way()
                 return
-            self._withdraw(missed and missed[0])
-        if not missed:
+            if missed:
+                raise self._withdrawn_for(missed[0], _MISSED.format(named(missed[1])))
+            self._withdraw(None)
             raise Refused(
                 f"this run may have updated {named(repeated)} twice, so it is undone. An earlier"
                 " release changed that too, and kept no original. Put back what the job began"
                 " with, and give the same command again. If the update is right, add --undo"
             )
-        raise Refused(_MISSED.format(named(missed[1])))
 
     def expect_commit(self) -> None:
         """The ledger is about to end. A later run that has no token then completes the commit."""
@@ -321,9 +329,9 @@ class Run:
                 return
             missed = looks.missed_work(self._logged, is_whole=False, error=error)
             if missed and not self._insists and (paths := looks.named_in(error, missed[1])):
-                self._withdraw(missed[0])
                 cause = error.strip().partition("\n")[0]
-                raise Refused(f"the script failed ({cause}): {_MISSED.format(named(paths))}")
+                text = f"the script failed ({cause}): {_MISSED.format(named(paths))}"
+                raise self._withdrawn_for(missed[0], text)
             if missed:
                 self._notify(
                     f"this run looked for {named(missed[1])}, which an earlier run had made or"
@@ -339,6 +347,11 @@ class Run:
                 " changed, and did not do that again, though no edit was seen. Its result is"
                 " without that work"
             )
+
+    def _withdrawn_for(self, earlier: LoggedRun, text: str) -> Refused:
+        kind = analyses.Analysis if analyses.is_analysis(self._logged, earlier) else Refused
+        self._withdraw(earlier)
+        return kind(text)
 
     def _withdraw(self, earlier: LoggedRun | None) -> None:
         with locked(self.folder):

@@ -7,11 +7,17 @@ from dataclasses import dataclass
 
 PRELUDE = """\
 import glob, gzip, logging, mmap, multiprocessing, os, shutil, sqlite3, subprocess, threading, time
-import sys, zipfile
+import sys, uuid, zipfile
 from pathlib import Path
 import tessel
+if "MEMBER" in os.environ:
+    Path("../member").write_text("done")
+    sys.exit()
+if os.path.exists("../analysis"):
+    Path("../plot").write_bytes(Path(Path("../analysis").read_text()).read_bytes())
+    raise RuntimeError("stop here")
 CONTROL = tessel.untracked(os.path.abspath("../control"))
-FACTOR = 7 + int(sys.argv[-1])
+FACTOR = 7 + int(sys.argv[-1]) + 10 * os.path.exists("../switch")
 def step(steps=iter(range(10**6))):
     number = next(steps)
     if os.path.exists(f"{CONTROL}/raise{number}"):
@@ -95,12 +101,21 @@ STEPS = {
     ],
     "task": ['bump("@f")', 'print(load("@f"))', 'make(m, f"out@n_{m}")', 'make(m, "@f")'],
     "task's folder": ['advance(m, "data")', 'fill(m, f"parts@n_{m}")'],
+    "cleared": [
+        'fill(m, "tmp@n")\nstep()\nshutil.rmtree("tmp@n")\nos.mkdir("tmp@n")',
+        'make(m, "tmp@n")\nstep()\nos.rename("tmp@n", f"out@n_{m}")',
+        'fill(m, "tmp@n/in")\nstep()\nos.rename("tmp@n", f"moved@n_{m}")\nos.mkdir("tmp@n")',
+    ],
+    "chance": [
+        'os.makedirs("set", exist_ok=True)\nmake(m, f"set/{uuid.uuid4().hex}")',
+        'os.makedirs("set", exist_ok=True)\nPath(f"set/{uuid.uuid4()}").write_text(str(score(m)))',
+    ],
     "undeclared": ['tessel.barrier()\nundeclared("@f")\ntessel.barrier()'],
     "log": ['logging.getLogger().warning("member %s", int(score(m)))'],
     "sqlite": [
         'db = sqlite3.connect("@d")\ndb.execute("pragma journal_mode=@j")\n'
         'db.execute("create table if not exists t(v)")\n'
-        'db.execute("insert into t values(?)", (int(score(m)),))\ndb.commit()\n'
+        'db.execute("insert into t values(?)", (int(score(m)),))\ndb.commit()\nstep()\n'
         'print(db.execute("select count(*) from t").fetchone())\ndb.close()'
     ],
     "archive": [
@@ -146,7 +161,7 @@ class Stop:
     how: str  #: kill, interrupt, raise; or undo, a kill as soon as the resume changes a file.
     step: int
     delay: float  #: From that step to the signal, in seconds.
-    then: str  #: What happens before the next run: nothing, home, script, argument or input.
+    then: str  #: What happens before the next run: see `Trial._change`.
 
 
 @dataclass(frozen=True)
@@ -188,7 +203,8 @@ def _stops(draw, way, steps):
     hows = ["kill"] * 3 + ["raise", "interrupt"] * (way != "notebook")  # A kernel outlives those.
     thens = (
         ["nothing"] * 5
-        + ["home", "home", "script", "input"]
+        + ["home", "home", "script", "input", "switch", "query"]
+        + ["member", "analysis"] * (way != "notebook")
         + ["argument" if way in ("cluster", "embedded") else "input"]
     )
 

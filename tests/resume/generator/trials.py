@@ -1,5 +1,6 @@
 """Runs a plan's script with its stops, and judges the last run against an uninterrupted oracle."""
 
+import fcntl
 import gzip
 import os
 import shutil
@@ -13,6 +14,7 @@ from dataclasses import dataclass, replace
 
 from tests.support.commands import TIMEOUT_SECONDS
 from tests.support.scripts import EMBEDDED, ORACLE, PYTHON, Runner, read_files, write_files
+from tests.support.stores import stores_of
 
 # Runs the script's cells as a kernel does, until one fails.
 KERNEL = """
@@ -21,6 +23,7 @@ shell = IPython.InteractiveShell.instance()
 sys.exit(not all(shell.run_cell(cell).success for cell in open(sys.argv[1]).read().split("# %%")))
 """
 OLD_FILES = ("a", "b", "data/x", "data/y", "inbox/1", "inbox/2", "inbox/3")
+NO_EDITS = ("nothing", "home", "query", "member")
 SIDE_FILES = ("-wal", "-shm", "-journal")
 
 
@@ -66,7 +69,9 @@ class Trial:
         files = {name: f"{name}\nline\n" for name in OLD_FILES} | {"large": bytes(200_000)}
         files |= {f"packed/{n}.gz": gzip.compress(b"x" * (n + 1)) for n in range(3)}
         write_files(self.work, files | {"forcing": str(self.forcing), "../script.py": self.script})
-        self.control.mkdir(exist_ok=True)
+        if not self.control.exists():
+            self.control.mkdir()
+            (self.root / "switch").touch()
         with closing(sqlite3.connect(self.work / "old.db")) as database:
             database.executescript("create table t(v); insert into t values(0)")
 
@@ -106,6 +111,36 @@ class Trial:
             case "input":
                 self.forcing += 1
                 write_files(self.work, {"forcing": str(self.forcing)})
+            case "switch":  # The script only tests for it, and it is not in the job's folder.
+                switch = self.root / "switch"
+                switch.unlink() if switch.exists() else switch.touch()
+            case "query":
+                self._query()
+            case "member":  # It has other files, and finishes.
+                outcome = self._run_between({"MEMBER": "2"})
+                assert outcome.status == 0, self._told(outcome)
+            case "analysis":  # It reads one of the stopped run's files, and then fails.
+                files = (path for path in self.work.rglob("*") if path.is_file())
+                (self.root / "analysis").write_text(str(max(files, key=os.path.getmtime)))
+                self._run_between({})
+                (self.root / "analysis").unlink()
+
+    def _query(self):
+        """A person comes after the watcher, which seals a run as soon as that has gone."""
+        for store in stores_of(self.work):
+            for watch in store.glob("run-*/watch"):
+                with open(watch) as file:
+                    fcntl.flock(file, fcntl.LOCK_EX)
+        for path in self.work.glob("*.db"):
+            with closing(sqlite3.connect(path)) as database:
+                database.execute("select * from sqlite_master")
+
+    def _run_between(self, env):
+        options = {"args": [self.argument], "env": self.env | env}
+        with self.runner.start(self.work, "../script.py", **options) as running:
+            outcome = running.finish()
+        self.history.append(f"Between runs, with {env}: {outcome}")
+        return outcome
 
     def _failure(self, outcome):
         is_clear = "tessel: " in outcome.stderr and "Traceback" not in outcome.stderr
@@ -121,7 +156,7 @@ class Trial:
             expected = running.finish()
         assert expected.status == 0, str(expected)
         wanted = contents(self.work)
-        is_edited = any(stop.then not in ("nothing", "home") for stop in self.plan.stops)
+        is_edited = any(stop.then not in NO_EDITS for stop in self.plan.stops)
 
         def has_returned(name):
             """After an edit, a file that a stopped run left and the new one never made is back."""
@@ -144,8 +179,8 @@ class Trial:
 
 
 def _is_remade(name):
-    """Whether the scripts make this path and remove it again, so that it must not return."""
-    return name.startswith(("tmp", "copy", "pack", "data.old")) or name.endswith(SIDE_FILES)
+    """Whether the scripts remove this path again or make its like, so that it must not return."""
+    return name.startswith(("tmp", "copy", "pack", "data.old", "set/")) or name.endswith(SIDE_FILES)
 
 
 def _change_times(paths):
@@ -158,6 +193,10 @@ def _change_times(paths):
 def contents(folder):
     """Like `read_files`, but without the bytes that differ between any two runs."""
     files = read_files(folder)
+    parts = sorted(
+        files.pop(name) for name in list(files) if name.startswith("set/") and files[name][1]
+    )
+    files |= {f"set/{number}": part for number, part in enumerate(parts)}
     for name, (mode, content) in files.items():
         try:
             if name.endswith(".gz"):

@@ -19,9 +19,11 @@ from pathlib import Path
 import xxhash
 
 from tessel import undo
+from tessel.intercept import observer
 from tessel.launch import embedded
 from tessel.script.files.hooks import listen, unwatched
 from tessel.script.link import JobStopped, Link, print_notice
+from tessel.script.start import second_go
 from tessel.script.start.options import RunOptions
 from tessel.undo import programs
 from tessel.undo.earlier import converting
@@ -123,6 +125,7 @@ class Transaction:
         self._is_noted, self._noting = False, threading.Lock()
         choice = undo.Choice(
             keep=options.keep,
+            is_presumed=second_go.is_running(),
             kept_paths=tuple(map(_unfollowed, options.kept_paths)),
             undo=options.undo,
             fresh=options.fresh,
@@ -144,6 +147,7 @@ class Transaction:
             )
             doubts.save(self.run.folder)
             programs.install(self.run)
+        self.draft, self._is_analysis = second_go.Draft(self._has_missed), False
         untracked.listeners.append(self.run.exempt)
         if not options.script.name and "IPython" in sys.modules:
             self.run.set_uncalled(True)
@@ -154,6 +158,7 @@ class Transaction:
             with unwatched:
                 yield
         except undo.Refused as refusal:
+            self._is_analysis |= isinstance(refusal, undo.Analysis)
             is_hinted = "--" in str(refusal) and not self._has_flags
             raise JobStopped(f"{refusal}{_WITHOUT_FLAGS * is_hinted}") from None
 
@@ -230,6 +235,22 @@ class Transaction:
             text = "".join(traceback.format_exception_only(error))
         with self.refusing():
             self.run.stop(status, has_progressed=has_progressed, error=text)
+
+    def repeat_if_analysis(self) -> None:
+        """The run has ended. What it did to an untracked path would be done twice."""
+        if self._is_analysis and self.draft.can_repeat() and not untracked.paths:
+            print_notice(
+                "this run looked for the stopped run's files and changed none of them, so it starts"
+                " again with those in place"
+            )
+            observer.detach()
+            with unwatched:
+                self.draft.repeat()
+
+    def _has_missed(self) -> bool | None:
+        with unwatched, suppress(OSError):
+            return None if untracked.paths else self.run.has_missed()
+        return None
 
     def _end(self, *, leaves_job: bool, is_open: bool = False) -> None:
         global current

@@ -34,6 +34,7 @@ from tessel.script.printing.overflow import Overflow
 from tessel.script.printing.redirect import Redirect
 from tessel.script.printing.streams import Guarded, watch_descriptor
 from tessel.script.printing.withheld import Withheld
+from tessel.script.start.second_go import Draft
 from tessel.values._guard import file_length
 from tessel.values.origin import FORTRAN_UNBUFFERED
 
@@ -65,7 +66,7 @@ def _raise_mark() -> None:
 class Output:
     """One run's standard output."""
 
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, draft: Draft) -> None:
         #: By the name of an event. Listeners are part of the output, and notices only hear of it.
         self.listeners: dict[str, Callable[..., None]] = {}
         self.notices: dict[str, Callable[..., None]] = {}
@@ -80,7 +81,7 @@ class Output:
         self._withheld = Withheld()
         self.ticket = self.site = 0  #: Of the task whose output is being shown.
         self._replayer: int | None = None  # The id of a thread.
-        self._link = link
+        self._link, self._draft = link, draft
         self.lock = threading.RLock()
         self._base = sys.__stdout__
         self._spool = self._real = -1
@@ -102,11 +103,13 @@ class Output:
         self._process = os.getpid()
         self._handlers: dict[str, hooks.Handler] = {
             **dict.fromkeys(hooks.SPAWNS, self._before_child),
-            **dict.fromkeys(("builtins.input", "builtins.breakpoint"), lambda _: self.drain()),
+            **dict.fromkeys(("builtins.input", "builtins.breakpoint"), self._hand_over),
             "open": self._before_open,
         }
         watch_descriptor(self.before_use)
         hooks.listen(self._handlers)
+        if draft.is_needed:
+            self._prepare()
 
     def before_call(self) -> None:
         """Note where in the output the task that is about to be submitted belongs."""
@@ -221,7 +224,7 @@ class Output:
             self._flush()
             with self.lock:
                 self._advance(despite_doubt=despite_doubt)
-                if self._withheld.pieces:
+                if self._withheld.pieces or self._draft.is_needed:
                     return
                 self._give_back()
                 self._advance(despite_doubt=True)
@@ -237,11 +240,26 @@ class Output:
             self._link.wait()
             self.catch_up(despite_doubt=True)
 
+    def end_draft(self) -> None:
+        """Show what was held back for a second go. There will be none."""
+        with self.lock:
+            if self._draft.is_needed and os.getpid() == self._process:
+                self._advance()
+                self._draft.give_up()
+                self._send(bytearray())
+
+    def _hand_over(self, _: object = None) -> None:
+        """Something else is about to use the real descriptor."""
+        if self._draft.is_needed:
+            self.drain()
+            self.end_draft()
+        self.drain()
+
     def drain_past_failure(self) -> None:
         """The same, for a script that has met a failure and is about to look at what it logged."""
         if self._raised[0] == self._held():
             self.release(self._raised[0])
-        self.drain()
+        self._hand_over()
 
     def before_use(self) -> None:
         """The same before a stream is used, unless that is for showing what is due."""
@@ -375,7 +393,7 @@ class Output:
     def _before_child(self, _: tuple[Any, ...]) -> None:
         """A child that shares standard output gets the real one, when its turn has come."""
         if sys._getframe(2).f_locals.get("c2pwrite", -1) == -1:
-            self.drain()
+            self._hand_over()
 
     def _poll(self) -> None:
         """Show what the script prints after its last task has settled."""
@@ -519,6 +537,7 @@ class Output:
         self._send(due)
 
     def _send(self, due: bytearray) -> None:
+        due[:] = self._draft.sift(due)
         while due and not self._error:
             try:
                 del due[: os.write(self._real, due)]

@@ -34,6 +34,8 @@ class _Ending:
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         session, first = self._session, next(iter((*args, *kwargs.values())), None)
+        if engine.current is session:
+            session.end_draft()
         if engine.current is session and session.has_calls:
             if self._function is _real_abort:
                 if not _is_in_mid_step():

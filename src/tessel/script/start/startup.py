@@ -5,6 +5,7 @@ import sys
 import time
 from typing import TYPE_CHECKING
 
+from tessel.script.start import second_go
 from tessel.script.start.options import RunOptions
 
 if TYPE_CHECKING:
@@ -22,6 +23,7 @@ def fix_hash_seed() -> None:
             [sys.executable, *sys.orig_argv[1:]],
             {**os.environ, "PYTHONHASHSEED": "0"},
         )
+    second_go.allow()
 
 
 def start_session(options: RunOptions) -> "Session":
@@ -87,6 +89,8 @@ def with_choice(options: RunOptions) -> RunOptions:
 
     from tessel.wire.cluster import ClusterError
 
+    if second_go.is_running():
+        return options._replace(keep=True)
     text = os.environ.get("TESSEL_RESUME", "")
     if not text or options.keep or options.kept_paths or options.undo or options.fresh:
         return options

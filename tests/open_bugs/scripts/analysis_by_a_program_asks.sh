@@ -1,6 +1,6 @@
 #: Correct scripts that are refused
-#: A resume that skips its models, because a file that the script tests for has come or gone, and analyses their
-#: outputs. Add `--keep`.
+#: A resume that skips its models and analyses their outputs, if it cannot be run twice unseen: it lets a program print,
+#: has piped input or other variables, or uses a server or an untracked path. Add `--keep`.
 #: Shows: (?s)--keep.*FAULT: exit 1, .* left: 0.txt 1.txt
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w && cd w && touch run-models
@@ -14,7 +14,7 @@ if os.path.exists("run-models"):
         model(f"{member}.txt")
     tessel.barrier()
     raise RuntimeError("stop here")
-print(len(glob.glob("*.txt")))
+os.system(f"echo {len(glob.glob('*.txt'))}")
 P
 stopped "$T" run s.py; rm run-models
 found=$(timeout 120 "$T" run s.py 2> "$D/err"); status=$?; cat "$D/err"

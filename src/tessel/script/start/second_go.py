@@ -1,0 +1,96 @@
+"""Running a script again in the same command, on a stopped run's files. See `undo.analyses`.
+
+Standard output must be that of one run. So what the first go prints after it has missed such a file
+is held back, and the second go leaves out what was shown before that.
+"""
+
+import os
+import select
+import sys
+import time
+from collections.abc import Callable
+from posix import execve  # The one in `os` gets wrapped.
+from typing import NoReturn
+
+_SHOWN = "TESSEL_SECOND_GO"  # How many lines were shown, and how many bytes of the next.
+_LONGEST_HOLD_SECONDS = 20.0  # Then the output is shown, and an analysis is asked about.
+
+_shown: list[int] = []
+_start: tuple[str, dict[bytes, bytes], int] | None = None
+
+
+def allow() -> None:
+    """No line of the script has done anything yet, so the interpreter can be started again."""
+    global _start
+    _shown[:] = map(int, os.environ.pop(_SHOWN, "").split())
+    os.umask(umask := os.umask(0o077))
+    _start = os.path.realpath("/proc/self/cwd"), dict(os.environb), umask
+
+
+def is_running() -> bool:
+    return bool(_shown)
+
+
+class Draft:
+    """The output of a run that may get a second go, or is having it."""
+
+    def __init__(self, has_missed: Callable[[], bool | None]) -> None:
+        self._has_missed, self._input = has_missed, _place_in_input()
+        self._held, self._held_at = bytearray(), 0.0
+        self._lines, self._bytes = _shown or (0, 0)
+        self.may_repeat = bool(_start) and self._input is not None and has_missed() is not None
+
+    @property
+    def is_needed(self) -> bool:
+        """Whether all output has to go through `sift`."""
+        return self.may_repeat or bool(_shown and (self._lines or self._bytes))
+
+    def sift(self, data: bytearray) -> bytearray:
+        """Take what has been printed, and return what is to be shown now."""
+        if not (self.is_needed or self._held):
+            return data
+        if _shown:
+            return self._unshown(data)
+        if not self._held:
+            self._held_at = time.monotonic()
+        self._held += data
+        if self.may_repeat and self._held:
+            has_missed = self._has_missed()
+            if has_missed and time.monotonic() - self._held_at < _LONGEST_HOLD_SECONDS:
+                return bytearray()
+            self.may_repeat = has_missed is False
+        data, self._held = self._held, bytearray()
+        self._lines += data.count(b"\n")
+        self._bytes = len(data.rpartition(b"\n")[2]) + self._bytes * (b"\n" not in data)
+        return data
+
+    def give_up(self) -> None:
+        """Something is about to be printed that does not come through here."""
+        self.may_repeat, self._lines, self._bytes = False, 0, 0
+
+    def can_repeat(self) -> bool:
+        return self.may_repeat and _place_in_input() == self._input
+
+    def repeat(self) -> NoReturn:
+        assert _start
+        os.chdir(_start[0])
+        os.umask(_start[2])
+        variables = _start[1] | {_SHOWN.encode(): b"%d %d" % (self._lines, self._bytes)}
+        execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], variables)
+
+    def _unshown(self, data: bytearray) -> bytearray:
+        *lines, rest = data.split(b"\n", self._lines)
+        self._lines -= len(lines)
+        if self._lines:
+            return bytearray()
+        skipped, self._bytes = self._bytes, max(self._bytes - len(rest), 0)
+        return rest[skipped:]
+
+
+def _place_in_input() -> int | None:
+    """Return None if standard input has something that only one go could read."""
+    try:
+        return os.lseek(0, 0, os.SEEK_CUR)
+    except OSError:
+        (poll := select.poll()).register(0, select.POLLIN)
+        return 0 if os.isatty(0) or poll.poll(0) == [(0, select.POLLHUP)] else None
