@@ -120,10 +120,9 @@ def test_rows_can_be_left_alone(how, study):
 
 
 @pytest.mark.parametrize("rest", ["", 'open("rows", "a").close()\n'])
-def test_an_analysis_is_told_to_keep_the_rows_of_the_last_run(rest, study):
+def test_an_analysis_reads_the_rows_of_the_last_run(rest, study):
     study.fail(rest + script(study, 3))
-    assert "--keep" in study.run(rest + script(study, 0) + SHOW, status=1).stderr
-    assert study.run(rest + script(study, 0) + SHOW, "--keep").stdout == "0\n1\n4\n\n"
+    assert study.run(rest + script(study, 0) + SHOW).stdout == "0\n1\n4\n\n"
     assert (study.files()["rows"], study.saved()) == ("0\n1\n4\n", [])
 
 

@@ -94,8 +94,7 @@ def test_an_edit_between_the_runs_stays(study):
 def test_an_analysis_reads_the_updated_file(study):
     study.fail(script(study, 2, ADD))
     analysis = script(study, 0, ADD) + 'print(open("balance").read())'
-    assert "--keep" in study.run(analysis, status=1).stderr
-    assert study.run(analysis, "--keep").stdout == "001\n"
+    assert study.run(analysis).stdout == "001\n"
 
 
 @pytest.mark.parametrize("way", MARKED)

@@ -77,11 +77,6 @@ class Study:
     def fail(self, lines, *options):
         assert "NameError" in self.run(lines + FAIL, *options, status=1).stderr
 
-    def analyse(self, lines, status=0):
-        """Run lines that need the last run's files, which they get only when told to keep them."""
-        assert "--keep" in self.run(lines, status=1).stderr
-        return self.run(lines, "--keep", status=status)
-
     def crash(self, lines):
         with self.start(lines + "\npause()") as running:
             running.wait_for((self.work / "../paused").exists, "the pause")
@@ -300,7 +295,7 @@ def test_compiled_code_sees_the_original_or_what_was_left_as_python_does(study):
     study.fail(step)
     study.fail(step)
     analysis = step.replace("\nsave(", "\n# save(") + '\nprint(year_in("restart.nc"))'
-    assert study.analyse(analysis).stdout == "1\n"
+    assert study.run(analysis).stdout == "1\n"
 
 
 UNDECLARED = """
@@ -334,10 +329,10 @@ def test_a_resumed_run_may_be_cut_off_once_it_has_written_a_path_anew(study):
     assert study.files() == BEFORE | {"tape": "0+"}
 
 
-def test_an_analysis_by_tasks_that_declare_nothing_is_told_to_keep_too(study):
+def test_an_analysis_by_tasks_that_declare_nothing_sees_what_was_left(study):
     study.fail(UNDECLARED + "run(0)")
     analysis = 'print(task(lambda: (glob.glob("m/hist*"), open("balance").read()))())'
-    assert study.analyse(analysis).stdout == "(['m/history0'], '0+')\n"
+    assert study.run(analysis).stdout == "(['m/history0'], '0+')\n"
 
 
 def test_what_tasks_do_not_declare_is_updated_once_and_comes_back(study):
@@ -348,10 +343,10 @@ def test_what_tasks_do_not_declare_is_updated_once_and_comes_back(study):
 
 
 @pytest.mark.parametrize("way", ANALYSES)
-def test_an_edited_script_is_told_to_keep_what_the_last_run_left(way, study):
+def test_an_edited_script_reads_what_the_last_run_left(way, study):
     study.fail('print(os.listdir("."), open("m/restart").read())\nmodel("m")')
     lines = '# print(os.listdir("."), open("m/restart").read())\n' + ANALYSES[way]
-    assert study.analyse(lines).stdout == "a week\n"
+    assert study.run(lines).stdout == "a week\n"
     assert (study.files(), study.saved()) == (AFTER_MODEL, [])
 
 
@@ -360,7 +355,10 @@ def test_an_edited_script_is_told_to_keep_what_the_last_run_left(way, study):
 def test_the_whole_script_can_follow_an_analysis(way, home, study):
     study.fail('model("m")')
     study.home = study.home.with_name(home)
-    assert "--keep" in study.run(ANALYSES[way], status=1).stderr
+    assert (
+        study.run(ANALYSES[way] + "\nif Path('m/history').exists(): 1 / 0", status=1).stdout
+        == "a week\n"
+    )
     study.run('model("m")')
     assert (study.files(), study.saved()) == (AFTER_MODEL, [])
 
@@ -379,7 +377,7 @@ def test_a_later_stage_alone_is_not_applied_twice(study):
 
 def test_another_task_builds_on_what_the_last_run_left(study):
     study.fail('model("m")')
-    study.analyse('plot("m")' + FAIL, status=1)
+    study.run('plot("m")' + FAIL, status=1)
     assert study.run('plot("m")').report["executed"] == 0
     assert (study.files(), study.saved()) == (AFTER_MODEL | {"m/plot": "a week"}, [])
 

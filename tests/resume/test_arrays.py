@@ -43,7 +43,7 @@ def test_a_task_leaves_another_tasks_job_alone(name, run):
 def test_tasks_with_one_name_are_one_job(run):
     options = ["--job", "study"]
     assert run(1, "stop", options=options) == (3, "+", "")
-    assert run(2, options=options) == (0, "", "+")
+    assert run(2, options=options) == (0, "+", "+")
     assert run(1, options=options) == (0, "+", "+")
 
 

@@ -235,9 +235,11 @@ def test_what_the_user_is_asked_to_fill_stays(asking, study):
     lines = asking + '\nprint(read("in/co2"))'
     study.run(lines, status=1)
     write_files(study.work, {"in/co2": "560"})
-    assert "--keep" in study.run(lines, status=1).stderr
+    if options := ["--keep"] * ("edit it" in asking):  # The job has written that file too.
+        assert "--keep" in study.run(lines, status=1).stderr
+        assert study.files() == BEFORE | {"in/co2": "560"}
+    assert study.run(lines, *options).stdout == "560\n"
     assert study.files() == BEFORE | {"in/co2": "560"}
-    assert study.run(lines, "--keep").stdout == "560\n"
 
 
 @pytest.mark.parametrize(

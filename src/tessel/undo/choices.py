@@ -15,12 +15,12 @@ class Refused(RuntimeError):
 @dataclass(frozen=True)
 class Choice:
     keep: bool = False  #: Go on from the files as they are.
-    is_presumed: bool = False  #: That was not the user's choice. See `analyses`.
     kept_paths: Sequence[str] = ()  #: Keep these paths only.
     undo: bool = False  #: Undo without asking, and save whatever is in the way.
     fresh: bool = False  #: Give the job up, and begin another from the files as they are.
     moved_from: str | None = None  #: Where the working directory was.
     asks: bool = True  #: False when nothing is to run, so that the files need not fit together.
+    is_presumed: bool = False  #: `keep` was not the user's choice. See `analyses`.
 
 
 def named(paths: Collection[str]) -> str:

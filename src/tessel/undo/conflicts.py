@@ -129,6 +129,8 @@ def _supplied(records: list[Record], seal: Seal, added: set[str]) -> set[str]:
     return {
         path
         for path in added
+        if (status := files.status_of(path)) and status.st_ctime_ns >= seal.ended_ns
+        if status.st_size or status.st_ctime_ns > seal.ended_ns
         if files.is_within(path, wanted) or os.path.dirname(path) in empty
         if all(missed.get(each, last) >= last for each in files.upwards(path) if each in seal.paths)
     }

@@ -8,7 +8,7 @@ a new job's stopped run, so that their own member's next run still undoes them.
 import os
 from typing import NamedTuple
 
-from tessel.undo import applying, files, leftovers, seals, stores
+from tessel.undo import applying, files, leftovers, looks, seals, stores
 from tessel.undo.choices import Choice, Refused
 from tessel.undo.footprints import Footprint
 from tessel.undo.jobs import Index, LoggedRun
@@ -43,10 +43,10 @@ def others_paths(run: LoggedRun, seal: seals.Seal, variables: str, choice: Choic
     return set[str]().union(*owners.values())
 
 
-def take_out(index: Index) -> list[Work]:
-    """Move other members' leftovers out of a finished job's store."""
+def take_out(index: Index) -> tuple[list[Work], set[str]]:
+    """Move other members' leftovers out of a finished job's store. Return their variables too."""
     last, saver = index.logged()[-1], Saver(index.id)
-    found, judged = dict[str, Work](), {last.entry.variables}
+    found, judged, others = dict[str, Work](), {last.entry.variables}, set[str]()
     for run, plan in leftovers.undone_plans(index):
         owners = files.load(f"{run.folder}/{OWNERS}")
         if run.entry.is_withdrawn or (not owners and run.entry.variables in judged):
@@ -56,7 +56,12 @@ def take_out(index: Index) -> list[Work]:
         tables = set(seal.own_rows if seal else ())  # Members may share those.
         for variables, noted in (owners or {run.entry.variables: footprint.undone}).items():
             paths = footprint.undone.keys() & map(run.relocate, noted) if owners else set(noted)
-            if variables not in judged and paths & redone <= tables:
+            # After an edit, updates would return in any case, and so be applied twice.
+            has_updates = any(files.exists(path) or path in tables for path in paths - redone)
+            is_other = paths & redone <= tables or (has_updates and looks.is_edited_since(run))
+            if paths and is_other and variables not in judged:
+                others.add(variables)
+            if is_other and variables not in judged:
                 for path in paths - redone - found.keys():
                     if saved := _save(run, plan, path, footprint.undone[path], saver):
                         found[path] = Work(variables, path, saved)
@@ -65,7 +70,7 @@ def take_out(index: Index) -> list[Work]:
                         found.setdefault(path, Work(variables, path, ""))
             judged.update([variables] * bool(paths))
     saver.report(lambda text: None)
-    return list(found.values())
+    return list(found.values()), others
 
 
 def _save(run: LoggedRun, plan: Plan, path: str, leftover: str, saver: Saver) -> str | None:

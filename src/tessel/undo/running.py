@@ -298,9 +298,10 @@ class Run:
             self._index.is_finished = self._is_over = True
             self._index.save()
             observer.finish()
+            others = set[str]()
             if may_return:
-                self.others_work = members.take_out(self._index)
-            leftovers.settle(self._index, self._notify, may_return=may_return)
+                self.others_work, others = members.take_out(self._index)
+            leftovers.settle(self._index, self._notify, may_return=may_return, others=others)
             tidying.sweep(self._logged)
             tidying.remove_job(self._index, but_for=ending if at_exit else "")
             if files.exists(ending):

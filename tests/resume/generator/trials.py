@@ -1,6 +1,5 @@
 """Runs a plan's script with its stops, and judges the last run against an uninterrupted oracle."""
 
-import fcntl
 import gzip
 import os
 import shutil
@@ -14,7 +13,7 @@ from dataclasses import dataclass, replace
 
 from tests.support.commands import TIMEOUT_SECONDS
 from tests.support.scripts import EMBEDDED, ORACLE, PYTHON, Runner, read_files, write_files
-from tests.support.stores import stores_of
+from tests.support.stores import await_seals
 
 # Runs the script's cells as a kernel does, until one fails.
 KERNEL = """
@@ -91,6 +90,13 @@ class Trial:
                     os.killpg(running.pid, signal.SIGINT if stop.how == "interrupt" else 9)
                     break
                 time.sleep(0.0003)
+            sent = 1  # Python drops an interrupt that lands in a hook of `fork`, and says so.
+            while stop.how == "interrupt" and running.process.poll() is None:
+                assert time.monotonic() < deadline, f"It outlived {stop}: {running}"
+                if running.stderr.count("Exception ignored") >= sent:
+                    os.killpg(running.pid, signal.SIGINT)
+                    sent += 1
+                time.sleep(0.01)
             status = running.wait()
             has_stopped = (self.control / "reached").exists() or "stop here" in running.stderr
             if not has_stopped and status != -signal.SIGKILL:
@@ -127,10 +133,7 @@ class Trial:
 
     def _query(self):
         """A person comes after the watcher, which seals a run as soon as that has gone."""
-        for store in stores_of(self.work):
-            for watch in store.glob("run-*/watch"):
-                with open(watch) as file:
-                    fcntl.flock(file, fcntl.LOCK_EX)
+        await_seals(self.work)
         for path in self.work.glob("*.db"):
             with closing(sqlite3.connect(path)) as database:
                 database.execute("select * from sqlite_master")

@@ -122,6 +122,7 @@ class Transaction:
         self.job, self._has_flags = job, options.has_flags
         self._link: Link | None = None
         self._length, self._version = 0, _version_of(options)
+        self._is_analysis = False
         self._is_noted, self._noting = False, threading.Lock()
         choice = undo.Choice(
             keep=options.keep,
@@ -147,7 +148,7 @@ class Transaction:
             )
             doubts.save(self.run.folder)
             programs.install(self.run)
-        self.draft, self._is_analysis = second_go.Draft(self._has_missed), False
+        self.draft = second_go.Draft(self._has_missed)
         untracked.listeners.append(self.run.exempt)
         if not options.script.name and "IPython" in sys.modules:
             self.run.set_uncalled(True)

@@ -85,7 +85,7 @@ class Output:
         self.lock = threading.RLock()
         self._base = sys.__stdout__
         self._spool = self._real = -1
-        self._diverted = False
+        self._diverted = self._has_calls = False
         self._marked = self._copied = 0
         # With the ticket that each item precedes.
         self._queue: deque[tuple[int, Item]] = deque()
@@ -113,6 +113,9 @@ class Output:
 
     def before_call(self) -> None:
         """Note where in the output the task that is about to be submitted belongs."""
+        if not self._has_calls:
+            self._has_calls = True
+            os.putenv(FORTRAN_UNBUFFERED, "1")
         if self.on_call is not None:
             self.on_call()
         if (not self._diverted or sys.stdout is not self._base) and not self._prepare():
@@ -371,7 +374,6 @@ class Output:
         with hooks.unwatched, tempfile.TemporaryFile("ab+", buffering=0) as file:
             self._spool = os.open(f"/proc/self/fd/{file.fileno()}", os.O_RDWR | os.O_APPEND)
         self._real = dup(1)
-        os.putenv(FORTRAN_UNBUFFERED, "1")
         if self._base and self._base.isatty():
             self._base.isatty = lambda: True  # type: ignore[method-assign]
         threading.Thread(target=self._poll, name="tessel-output", daemon=True).start()
