@@ -346,7 +346,9 @@ def test_what_tasks_do_not_declare_is_updated_once_and_comes_back(study):
 def test_an_edited_script_reads_what_the_last_run_left(way, study):
     study.fail('print(os.listdir("."), open("m/restart").read())\nmodel("m")')
     lines = '# print(os.listdir("."), open("m/restart").read())\n' + ANALYSES[way]
-    assert study.run(lines).stdout == "a week\n"
+    if options := ["--keep"] * (way == "renamed"):  # That changes the stopped run's files.
+        assert "--keep" in study.run(lines, status=1).stderr
+    assert study.run(lines, *options).stdout == "a week\n"
     assert (study.files(), study.saved()) == (AFTER_MODEL, [])
 
 

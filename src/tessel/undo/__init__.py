@@ -33,6 +33,7 @@ Invariants
     10. A stranger's change is never undone unasked. A stranger's rows stay.
     11. A leftover is deleted only at the commit, and only if its path holds all that it does, or
         the script has since removed that path. Otherwise it returns to its path, or is saved.
+        See `footprints`, `analyses` and `members`.
     12. Once the index says that a job is finished, no run of it is undone.
 
 The states of a run, in the index
