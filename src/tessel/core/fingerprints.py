@@ -23,6 +23,7 @@ from tessel.core.blobs import Blobs
 from tessel.core.columns import Column, Table, write
 from tessel.core.tables import Edges, Tasks, Versions
 from tessel.wire.work import (
+    FOLDERS_FOUND,
     OLD_SIZES_FOUND,
     REPLACING_DIGITS,
     SCRATCH_FOLDER,
@@ -42,7 +43,8 @@ _MOVED_AT_ONCE = 2**19
 def context(arguments: bytes, inputs: list[int]) -> int:
     versions = [version for version in inputs if version > 0]
     order = sorted(range(len(versions)), key=versions.__getitem__)
-    return xxhash.xxh3_64_intdigest(_without(TIMES_FOUND, arguments) + str(order).encode()) or 1
+    arguments = _without(FOLDERS_FOUND, _without(TIMES_FOUND, arguments))
+    return xxhash.xxh3_64_intdigest(arguments + str(order).encode()) or 1
 
 
 def _without(ending: re.Pattern[bytes], arguments: bytes) -> bytes:
@@ -100,6 +102,8 @@ class Fingerprints:
         together = b"".join(arguments)
         if TIMES_MARK in together:
             arguments = [_without(TIMES_FOUND, one) for one in arguments]
+        if FOLDERS_FOUND.search(together):
+            arguments = [_without(FOLDERS_FOUND, one) for one in arguments]
         if REPLACING_DIGITS.search(together):
             arguments = [
                 REPLACING_DIGITS.sub(b"", _without(OLD_SIZES_FOUND, one)) for one in arguments

@@ -143,6 +143,7 @@ ALIAS(truncate64, truncate);
 IN_HOOK int status_at(int at, const char *path, struct stat *status, int flags) {
     Place place;
     place.side = OUTSIDE;
+    before_folder_use(CALLER);
     int result = LOOK(at, FOLLOWING(flags));
     note_reader(&place, CALLER);
     if (result < 0)
@@ -202,6 +203,7 @@ HOOK(ssize_t, llistxattr, (const char *path, char *names, size_t size), LOOK(AT_
 
 IN_HOOK int make_folder(int at, const char *path, mode_t mode, const void *caller) {
     Place place;
+    before_folder_use(caller);
     if (ANNOUNCE(MAKING_FOLDER, at, path) < 0 || prepare_new(&place, at, path) < 0)
         return -1;
     note_maker(&place, caller);

@@ -53,7 +53,7 @@ static int take_over(Place *place, unsigned flags) {
     else if (flags_of(place->name) & DECLARED)
         add_flags(place->name, WRITTEN, NULL);
     if (place->flags & DECLARED)
-        note_opening(place->name);
+        note_quietly(OPENED, place->name);
     bool has_parents = place->side == PRIVATE && (place->status.st_mode || place->flags & DECLARED);
     place->side = PRIVATE;
     place->path = place->private;
@@ -193,7 +193,7 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
     if (is_file && is_guarded && flags & (O_ACCMODE | O_TRUNC))
         return fail(EACCES);
     if (is_file && place->flags & DECLARED && flags & O_ACCMODE)
-        note_opening(place->name);
+        note_quietly(OPENED, place->name);
     unsigned use = !is_file ? LOOKED : only_appends(flags) ? APPENDED : READ;
     if (is_file && place->side == PRIVATE && flags & O_TRUNC)
         return is_borrowed(place) ? copy_up(place, 0) : take_over(place, 0);
@@ -368,6 +368,8 @@ int linkat(int from_at, const char *from_path, int to_at, const char *to_path, i
     want_old_file(&from);
     if (from.flags & DECLARED) /* It may now change with no sign in its folder. */
         add_flags(from.name, COPIED, NULL);
+    if (to.side == PRIVATE)
+        count_event(LINKED, to.name);
     int result = KERNEL(linkat, from_at, from.path, to_at, to.path, flags);
     if (result == 0 || errno != EXDEV || (from.side != PRIVATE && to.side != PRIVATE))
         return result;

@@ -232,7 +232,9 @@ int resolve(Place *place, int at, const char *path, int following) {
     place->path = path;
     place->name = NULL;
     place->flags = place->status.st_mode = place->wants_folder = place->is_missing = 0;
-    if (path && *path && is_viewing() && locate(place, at, path, following) < 0)
+    int result = path && *path && is_viewing() ? locate(place, at, path, following) : 0;
+    note_folder_use(place);
+    if (result < 0)
         return -1;
     note_untracked(place);
     errno = error;

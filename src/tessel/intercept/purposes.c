@@ -133,6 +133,23 @@ void note_maker(const Place *place, const void *caller) {
         count_event(CONTENT, place->name);
 }
 
+static __thread bool is_ensuring; /* For the next path that is resolved. */
+
+static bool has_beliefs(void) { return is_viewing() && add_state(0) & HAS_BELIEFS; }
+
+void before_folder_use(const void *caller) {
+    static const Place nowhere = {.path = ""};
+    if (has_beliefs())
+        is_ensuring = tell_listener(CONTENT, &nowhere, caller);
+}
+
+void note_folder_use(const Place *place) {
+    if (place->name && has_beliefs() && !(place->flags & DECLARED) &&
+        flags_of(place->name) & (ABOVE_MARK | ABSENT))
+        note_quietly(is_ensuring ? ENSURED : QUESTIONED, place->name);
+    is_ensuring = false;
+}
+
 /* Sizes. */
 
 typedef struct {

@@ -208,6 +208,8 @@ void replace_old_file(const Place *place) {
     clear_old_file(place);
     if (place->flags & OCCUPIED)
         count_event(REPLACED, place->name);
+    if (place->side != OUTSIDE && (S_ISREG(place->status.st_mode) || place->flags & OCCUPIED))
+        note_quietly(UNLINKED, place->name);
 }
 
 /* A program that can create the file gets to, so that it chooses the permissions. `cp` can, once it

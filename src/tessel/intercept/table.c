@@ -145,11 +145,11 @@ long count_event(char event, const char *name) {
     return entry ? __atomic_add_fetch(&entry->size, 1, __ATOMIC_ACQ_REL) : 0;
 }
 
-/* Notes, in an entry with no flags, that the task is about to write a declared file. */
-void note_opening(const char *name) {
-    char text[PATH_MAX + 1] = {OPENED};
+/* The same, for an event that is no news of any undeclared path. */
+void note_quietly(char event, const char *name) {
+    char text[PATH_MAX + 1] = {event};
     strcpy(text + 1, name);
-    if (table->end < TABLE_BYTES / 4)
+    if (event != OPENED || table->end < TABLE_BYTES / 4)
         find_or_add(text);
 }
 

@@ -82,7 +82,7 @@ enum {
 };
 
 enum { POLLED = 'p', TRIED_LOCK = 'l', REPLACED = 'r' }; /* Events. `table.py` has the same letters. */
-enum { OPENED = 'w', LOCKED_SHARED = 'k' };
+enum { OPENED = 'w', UNLINKED = 'u', LINKED = 'h', LOCKED_SHARED = 'k' };
 enum { ASKED_SIZE = 'z', CONTENT = 'c', FIRST_READ = 'f', ONLY_TESTED = 'e' }; /* `purposes.c` */
 
 #define DATED (1u << 31) /* Of a private folder: the task has set its time. */
@@ -92,6 +92,8 @@ enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
 enum { OUT_OF_TURN = 8, TOOK_TURN = 16, HAS_LOCK = 32, HAS_UNTRACKED_OPEN = 64 }; /* `locks.c` */
 enum { CHANGED_UNTRACKED = 4096, DIVERTED = 16384 };                              /* `locks.c` */
 enum { HAS_UNTRACED = 32768 };                  /* `untraced.c` */
+enum { HAS_BELIEFS = 1 << 26 };                 /* `tessel.worker.files.new_folders` */
+enum { ENSURED = 'x', QUESTIONED = 'q' };       /* Its events. */
 enum { HAS_APPENDS = 1 << 20 };                 /* `purposes.c` */
 enum { LOST_PROGRAM = 128, SENT_SIGNAL = 256 }; /* `children.c` */
 enum { HAS_REMOVED = 512, HAS_OWNERS = 1024, HAS_DATES = 2048 }; /* The first, of declared paths. */
@@ -195,7 +197,7 @@ unsigned flags_of(const char *name);
 void each_flagged(void (*visit)(const char *name, unsigned flags, void *context), void *context);
 long read_start(const char *path, char *text, size_t size);
 long count_event(char event, const char *name);
-void note_opening(const char *name);
+void note_quietly(char event, const char *name);
 bool find_shared_time(uint64_t inode, struct timespec *time);
 void note_listing(const char *folder, char *names, size_t size);
 void add_flags(const char *name, unsigned flags, const struct stat *found);
@@ -241,6 +243,8 @@ void note_untracked(const Place *place);
 void note_reader(const Place *place, const void *caller);
 void note_maker(const Place *place, const void *caller); /* With none, the name is a random one. */
 void note_appender(const Place *place, const void *caller);
+void before_folder_use(const void *caller);
+void note_folder_use(const Place *place);
 void note_cut(int descriptor);
 void ask_size(int descriptor, const void *caller);
 void ask_status(const Place *place, int at, const void *caller);

@@ -407,7 +407,8 @@ class Session(engine.Engine):
         if self._waiter is not None:
             self._waiter.aliases.take_reports(settled, reviews)
         self._files.progress(settled, notes, failed)
-        self._output.progress(settled, printed, failed)
+        if not self._files.is_refused:  # Or else later tasks may have read the wrong bytes.
+            self._output.progress(settled, printed, failed)
 
     def _before_fork(self) -> None:
         """A child cannot wait for anything, so it must find written objects up to date."""

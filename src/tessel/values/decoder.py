@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, finalizers, gaps, hooks, nodes, reducers
+from tessel.values import arrays, finalizers, gaps, hooks, nodes, reducers, sets
 from tessel.values.catalog import catalog
 from tessel.values.encoder import METHOD_TYPES, ArrayTable, Encoder, can_travel
 from tessel.values.errors import TaskMisuse
@@ -108,12 +108,19 @@ class Decoder:
     def _set(self, node: Node) -> Any:
         value = self._begin(set())
         items = self.each(node[1])
-        if self.targets and hooks.refill(value, items):
-            return value
-        if not value or value != set(items):  # An untouched set keeps its order.
+        is_filled = self.targets and hooks.refill(value, items)
+        if not is_filled and (not value or value != set(items)):  # Untouched, it keeps its order.
             value.clear()
             value.update(items)
+        for table in node[2:]:
+            sets.restore(value, items, table)
         return value
+
+    def _frozenset(self, node: Node) -> Any:
+        value = frozenset(items := self.each(node[1]))
+        for table in node[2:]:
+            sets.restore(value, items, table)
+        return self._wrap(value)
 
     def _input(self, node: Node) -> Any:
         value = self.member(node[1], node[2])
@@ -274,7 +281,7 @@ _by_tag: dict[int, Callable[[Decoder, Node], Any]] = {
     nodes.LIST: Decoder._list,
     nodes.DICT: Decoder._dict,
     nodes.SET: Decoder._set,
-    nodes.FROZENSET: lambda self, node: self._wrap(frozenset(self.each(node[1]))),
+    nodes.FROZENSET: Decoder._frozenset,
     nodes.SCALAR: lambda self, node: arrays.dtype_of(node[1]).type(node[2]),
     nodes.ARRAY: Decoder._array,
     nodes.INSTANCE: Decoder._instance,

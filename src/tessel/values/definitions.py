@@ -20,7 +20,7 @@ from collections.abc import Callable, Mapping
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
-from tessel.values import caches, hooks, reducers
+from tessel.values import caches, hooks, reducers, sets
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.finalizers import Finalizer
@@ -62,7 +62,7 @@ def skeleton(definition: Any) -> Recipe:
     """Return how to build a definition, without what its places hold."""
     match definition:
         case Body(code=code, namespace=namespace):
-            return _make_body, (marshal.dumps(code, _CODE_MARSHAL_VERSION), namespace)
+            return _make_body, (sets.dump_code(code, _CODE_MARSHAL_VERSION), namespace)
         case Namespace(module=None):
             return _make_namespace, ()
         case Namespace(module=module):
@@ -206,7 +206,7 @@ def _is_compiled(cls: type, method: str) -> bool:
 
 
 def _make_body(code: bytes, namespace: Namespace) -> Body:
-    return catalog.body(marshal.loads(code), namespace.names)
+    return catalog.body(sets.load_code(code), namespace.names)
 
 
 def _make_namespace() -> Namespace:

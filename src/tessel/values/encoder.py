@@ -30,6 +30,7 @@ from tessel.values import (
     nodes,
     patches,
     reducers,
+    sets,
     singletons,
     unabridged,
     wrapped,
@@ -166,7 +167,8 @@ class Encoder(Walker):
         if type(value) is set:
             self.number(value, key)
         tag = nodes.SET if type(value) is set else nodes.FROZENSET
-        return tag, self.each(in_order(value), lambda _: "{...}")
+        items = in_order(value)
+        return tag, self.each(items, lambda _: "{...}"), *sets.table_of(value, items)
 
     def _nan(self, value: float, key: int) -> Node:
         return nodes.NANS[value is np.nan]

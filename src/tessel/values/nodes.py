@@ -24,8 +24,8 @@ ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
     TUPLE,  # nodes
     LIST,  # nodes
     DICT,  # key nodes, value nodes
-    SET,  # nodes
-    FROZENSET,  # nodes
+    SET,  # nodes, and any table; see `sets`
+    FROZENSET,  # the same
     SCALAR,  # NumPy type code, Python number
     ARRAY,  # index among the arrays, dtype; for a subclass also the class and the attributes
     INSTANCE,  # class, attribute names, value nodes

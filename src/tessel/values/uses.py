@@ -13,12 +13,14 @@ from itertools import accumulate
 from typing import Any
 
 import msgspec
+import xxhash
 
 from tessel.values import origin
 from tessel.values.locks import Lock
 from tessel.values.sights import Shape, Sight
 from tessel.values.tree import Buffer, Packed, Tree
 from tessel.wire import tags
+from tessel.wire.work import SCRATCH_MARK
 
 _MAGIC = b"uses.1"
 _FOOTER = struct.Struct(f"<QQ{len(_MAGIC)}s")  # Lengths of the report and of the index.
@@ -62,6 +64,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     is_of_import: bool = False  #: The same, before the node's workers began.
     time_ns: int | None = None  #: The file's, if the task may have read that.
     program: str = ""  #: If this only says that the task ran one that could not be followed.
+    twins: list[bytes] = []  #: If this only says that the task linked a file: all its names.
 
     @property
     def is_listing(self) -> bool:
@@ -104,6 +107,12 @@ def name_of(path: str) -> bytes:
     start = origin.directory.rstrip("/")
     name = f"{path}/".removeprefix(start + "/")[:-1] if path else "/"
     return name.encode(errors="surrogateescape")
+
+
+def key_of(path: str) -> bytes:
+    """Do as `name_of`, but hide a scratch path, whose text would tie a call to its place."""
+    name = name_of(path)
+    return b"<%x>" % xxhash.xxh3_64_intdigest(name) if SCRATCH_MARK in name else name
 
 
 def path_of(name: bytes) -> str:

@@ -31,6 +31,9 @@ REPLACING_DIGITS = re.compile(rb"\0<replacing ([0-9a-f]+)>")
 #: If there are such older files, this comes next. It has the length of all before it, and then a
 #: space for each, with its size unless it is pending. Not even its own length is in a fingerprint.
 OLD_SIZES, OLD_SIZES_FOUND = b"\0<sizes %d%s>", re.compile(rb"\0<sizes (\d+)((?: \d*)+)>")
+#: Next, in the same form: each written path whose folder the disk lacks. It has its position among
+#: those, how many folders above it hold no pending path, and how many the disk lacks.
+FOLDERS, FOLDERS_FOUND = b"\0<folders %d%s>", re.compile(rb"\0<folders (\d+)((?: \d+:\d+:\d+)+)>")
 #: Last come the times of the script's own files, in the same form, and in no fingerprint either.
 #: For each such input there is a space, its position, two digests and `values.times.Times`, with a
 #: colon after the position and after the digests. The second digest leaves out this run's times.

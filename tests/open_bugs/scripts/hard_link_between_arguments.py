@@ -1,6 +1,6 @@
-#: Wrong answers
-#: A hard link that a task makes between two arguments becomes two files.
-#: Shows: another stdout: exit status 0
+#: Correct scripts that are refused
+#: A task makes a hard link between two arguments, and one is changed in place before both are on disk. Call `tessel.barrier()` first.
+#: Shows: one file, by a hard link
 """A task makes a hard link between two of its arguments, and a later task changes one."""
 
 import os

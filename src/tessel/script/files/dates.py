@@ -149,9 +149,10 @@ class Dates:
         lead, resolution = self._clocks[device]
         is_asked = variables.is_watched(variables.TIMES)
         if (timeline := self._timelines.get(device)) and not (is_asked and resolution > _STEP_NS):
+            now = time.time_ns()
+            while is_asked and last > timeline.tickets[-1] and clocks.local().now_ns <= now:
+                time.sleep(0.0005)  # Its last file may be of this tick.
             timeline.reach(last, 1, clocks.local().now_ns + lead - _STEP_NS)
-            while is_asked and 0 <= timeline.times[-1] - clocks.local().now_ns - lead < _TICK_NS:
-                time.sleep(0.0005)
             if timeline.times[-1] < (now := clocks.local().now_ns + lead):
                 timeline.add(last, now, _STEP_NS)
 

@@ -66,7 +66,7 @@ from tessel.values.tree import (
     item_of,
     walk,
 )
-from tessel.wire.work import OLD_SIZES, REPLACING, TIMES
+from tessel.wire.work import FOLDERS, OLD_SIZES, REPLACING, TIMES
 
 Paths = list[tuple[int | str, int]]  #: The position or keyword of each, and its mode.
 Write = tuple[int, Name, int]
@@ -174,6 +174,7 @@ class Describer:
         self.link_names: set[str] = set()  #: Of those that tasks' code makes in output folders.
         self._linked: list[str] = []
         self._sides: list[object] = []
+        self._lacking: dict[str, int] = {}  # See `_new_folders`.
         self._placed: set[str] = set()  # Where the script's operations may have set permissions.
         self._matched: list[tuple[str, int]] = []  # What the call's patterns need, with modes.
         self._writes: list[tuple[Name, int]] = []
@@ -218,6 +219,9 @@ class Describer:
             if occupied := [at for at, digit in enumerate(digits) if int(digit, 16) & 2]:
                 sizes = b"".join(self._old_size(self._writes[at][0].real) for at in occupied)
                 description += OLD_SIZES % (len(description), sizes)
+            folders = ((at, self._new_folders(*write)) for at, write in enumerate(self._writes))
+            if rows := [b" %d:%d:%d" % (at, *counts) for at, counts in folders if counts]:
+                description += FOLDERS % (len(description), b"".join(rows))
         if self._times:
             description += TIMES % (len(description), b"".join(self._times))
         if replacing and (grounds := self._grounds).bare and not grounds.is_plain:
@@ -235,6 +239,32 @@ class Describer:
             path, dates, is_on_disk=not entry, is_compared=not is_ground
         ):
             self._times.append(b" %d:%s" % (len(self._inputs), text))
+
+    def _new_folders(self, name: Name, mode: int) -> tuple[int, int] | None:
+        """Return how many folders above an output hold nothing pending, and how many are new."""
+        known, below = self._lacking, self._below
+        if not (mode & NO_FOLDER or known) or mode & BY_SCRIPT:
+            return None
+        folder, missing = name.real.rpartition("/")[0], []
+        while mode & NO_FOLDER and folder not in below and self._lacks(folder):
+            missing.append(folder)
+            folder = folder.rpartition("/")[0]
+        if folder not in below:
+            known.pop(folder, None)
+        if not (lacking := len(missing) + known.get(folder, 0)) or self._table.covers(folder):
+            return None
+        if len(known) > 2 * len(below) + _MAX_PLACED:
+            known = self._lacking = {each: known[each] for each in known.keys() & below}
+        known.update(zip(missing, range(lacking, 0, -1), strict=False))
+        is_plain = lacking == len(missing) == 1 or not self._entries.keys().isdisjoint(missing)
+        return None if is_plain else (len(missing), lacking)
+
+    def _lacks(self, folder: str) -> bool:
+        """Whether the disk does. A scratch path's own folder counts as there."""
+        if not folder or exists(folder):
+            return False
+        number = self._scratch.number(folder + "/")
+        return number is None or folder != f"{self._scratch.root}{number}"
 
     def _old_size(self, path: str) -> bytes:
         status = None if path in self._entries else status_of(path)
@@ -548,11 +578,7 @@ class Describer:
         if not path:
             raise ValueError("the root directory cannot be a task's file parameter")
         if not self._hidden.exists(path):
-            if folder and folder not in self._below and not exists(folder):
-                number = self._scratch.number(path)
-                if number is None or folder != f"{self._scratch.root}{number}":
-                    return mode | NO_FOLDER
-            return mode
+            return mode | NO_FOLDER if folder not in self._below and self._lacks(folder) else mode
         kind = lstat(path).st_mode
         if not (S_ISREG(kind) or S_ISDIR(kind) or S_ISLNK(kind)):
             return None

@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from pathlib import Path
+from pathlib import Path, PosixPath
 from typing import Any
 
 from tessel.intercept import observer
@@ -28,6 +28,7 @@ from tessel.script.files.staging import Staging
 from tessel.script.files.table import Table
 from tessel.script.files.temporaries import Temporaries
 from tessel.script.files.transaction import Transaction
+from tessel.script.files.twins import Twins
 from tessel.script.files.undeclared.checks import Written
 from tessel.script.files.undeclared.gifts import Gifts
 from tessel.script.files.undeclared.hints import Hints
@@ -47,6 +48,8 @@ from tessel.wire.script import Report
 from tessel.wire.work import SCRATCH_MARK
 
 _SCRATCH = SCRATCH_MARK.decode()
+#: The events in which the script can tell whether two names are one file.
+_USES = "open", "os.rename", "os.truncate", "os.chmod", "os.utime", "tessel.stat", "tessel.lstat"
 _MAX_LISTINGS = 100_000  # Between two prunings.
 # A pending path takes about 400 bytes. Past this many, the script waits for the oldest.
 _MAX_PENDING = 500_000
@@ -108,7 +111,8 @@ class Files:
         self.temporaries = Temporaries(link, disk)
         looks = Looks(link, disk, snapshots, past, written, hints, self.temporaries)
         self.open_files = looks.open_files
-        writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites)
+        self._twins = twins = Twins(link, table, disk, past)
+        writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites, twins)
         gifts = Gifts(link, past, sites)
         self.retirer = Retirer(link, disk, past, written, hints, gifts, writes, settle)
         self._scratch = scratch = Scratch(link, table, disk)
@@ -129,6 +133,9 @@ class Files:
         self._doubting: dict[str, hooks.Handler]
         self._doubting = dict.fromkeys((*hooks.SPAWNS, "os.link"), self._doubt_watches)
         hooks.listen(self._doubting)
+        self._joining: dict[str, hooks.Handler] = dict.fromkeys(_USES, self._join_named)
+        self._joining |= dict.fromkeys(hooks.SPAWNS, lambda _: self._join([""]))
+        hooks.listen(self._joining)
 
     def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
         """Return a call's description, its file inputs and its number of file outputs."""
@@ -212,6 +219,7 @@ class Files:
         with unwatched:
             if self.has_pending:
                 self._watcher.sync(paths)
+                self._join_named(tuple(paths))
             if for_library and self._link.settled < self._link.next_ticket:
                 self._watcher.pass_on(paths)
 
@@ -261,6 +269,9 @@ class Files:
                 if kind == "left":
                     self._history.note_left(ticket, *subject)
                     continue
+                if kind == "fates":
+                    self._twins.saw_fates(ticket, subject)
+                    continue
                 if kind == "moves":
                     self._disk.followers.note(ticket, subject)
                     continue
@@ -273,6 +284,7 @@ class Files:
                     fault = self._left_out(ticket, *subject) if kind == "listing" else None
                 if fault and not self._fault:
                     self._fault, self._checked = fault, False
+        self._twins.progress(settled)
         if self._scratch.ended and self._lock.acquire(blocking=False):
             try:
                 self._scratch.park()
@@ -281,6 +293,10 @@ class Files:
         if freed := self._scratch.free(settled):
             self._freed += freed
             self._checked = False
+
+    @property
+    def is_refused(self) -> bool:
+        return self._twins.is_refused
 
     def stop_showing(self) -> None:
         self._shower.close()
@@ -312,6 +328,8 @@ class Files:
                 paths = [path for path in paths if path not in self._spent]
             self._publisher.publish(paths, before)
             self._stopped_at = before or 0
+            if before is None and not has_failed:
+                self._join([""])
 
     def flush(self, *, has_raised: bool) -> None:
         """End the publishing: catch up with a failure, if any, and make the files durable.
@@ -382,6 +400,7 @@ class Files:
         hooks.stop_listening(self._closing)
         hooks.stop_listening(self._handlers)
         hooks.stop_listening(self._doubting)
+        hooks.stop_listening(self._joining)
         self.active = False
         with unwatched:
             self.temporaries.close()
@@ -397,6 +416,34 @@ class Files:
         with self._lock:
             root = self._scratch.root
             self._publisher.publish([p for p in self._table.entries if not p.startswith(root)])
+
+    def _join_named(self, arguments: tuple[Any, ...]) -> None:
+        if self._twins:
+            texts = (
+                os.fsdecode(each) for each in arguments if type(each) in (str, bytes, PosixPath)
+            )
+            self._join(
+                [os.path.realpath(each) for each in texts if each and "\0" not in each],
+                files_only=True,
+            )
+
+    def _join(self, paths: list[str], *, files_only: bool = False) -> None:
+        """Make the hard links that tasks have made, to files at or under these paths."""
+        twins, root = self._twins, self._scratch.root
+        paths = [path for path in paths if twins and not (files_only and os.path.isdir(path))]
+        if not any(map(twins.around, paths)):
+            return
+        self._link.wait()
+        with self._lock:
+            names = [name for path in paths for name in twins.around(path)]
+            if self._history.safe_until() < self._link.next_ticket:
+                return
+            for name in names:
+                self._snapshots.reclaim(name)
+            self._watcher.sync(
+                [name for name in names if paths != [""] or not name.startswith(root)]
+            )
+            twins.join(names, may_skip=True)
 
     def _doubt_watches(self, _: tuple[Any, ...]) -> None:
         self._disk.programs.saw_start()
@@ -431,6 +478,7 @@ class Files:
                 paths = [path for path in paths if path in table.entries]
                 self._publisher.publish([*paths, *(p for new in places for p in table.above(new))])
             databases.regain_locks()
+            self._join(paths)
 
     def _publish_oldest(self) -> None:
         """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""

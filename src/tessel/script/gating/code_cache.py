@@ -6,7 +6,6 @@ code. A module has one entry for each form, and a new text replaces it.
 
 import contextlib
 import functools
-import marshal
 import os
 import sys
 from collections.abc import Callable
@@ -17,6 +16,7 @@ import xxhash
 
 from tessel.launch.embedded import home
 from tessel.script.files.hooks import unwatched
+from tessel.values import sets
 
 _SHORT_TEXT = 2048  #: This much is compiled in a few milliseconds.
 _HEADER = 16
@@ -33,11 +33,11 @@ def cached(file: str, text: str, form: str, make: Callable[[], CodeType]) -> Cod
         with contextlib.suppress(OSError):
             data = entry.read_bytes()
             if data[:_HEADER] == xxhash.xxh3_128_digest(key + data[_HEADER:]):
-                return marshal.loads(data[_HEADER:])  # type: ignore[no-any-return]
+                return sets.load_code(data[_HEADER:])
     code = make()
     # The checksum covers the contents, so a torn write, or two at once, only costs a compilation.
     with unwatched, contextlib.suppress(OSError, ValueError):
-        data = marshal.dumps(code)
+        data = sets.dump_code(code)
         entry.parent.mkdir(parents=True, exist_ok=True)
         entry.write_bytes(xxhash.xxh3_128_digest(key + data) + data)
     return code

@@ -13,7 +13,7 @@ from tessel.values.tree import DIRECTORY, PERMISSIONS_SHIFT, READ, REPLACES, WRI
 from tessel.wire.peeks import FOLLOWED
 from tessel.wire.work import LARGE_BYTES, Call
 from tessel.worker import rooting
-from tessel.worker.files import linking, mentions, order, patching
+from tessel.worker.files import inodes, linking, mentions, order, patching
 from tessel.worker.files.catalog import Catalog
 from tessel.worker.files.footprint import is_inside
 from tessel.worker.files.layout import Layout, Use, is_protected
@@ -66,6 +66,7 @@ class Collector:
         #: Of the call to collect: the folders that it has dated, and whether it has set owners.
         self.dated: list[str] = []
         self.has_owners = False
+        self.unlinked: set[str] = set()  #: Where it has removed or replaced a file.
         self.left: dict[str, tuple[int, int]] = {}  #: The mode and size of each of its outputs.
         self.given: set[str] = set()  #: Outputs at which it found an older file, not a stand-in.
         self.permitted: set[str] = set()  #: Those that get the permissions of a file on disk.
@@ -97,6 +98,10 @@ class Collector:
         found = [(use, v, self._review(use, v, failed)) for v, use in enumerate(written, first)]
         if note := layout.order.stamp(self._reviewed):
             self._notes.append((order.NOTE, note))
+        changes = [(use, each) for use, _, each in found if isinstance(each, dict)]
+        blind = [use.real for use in written if use.mode & REPLACES and not use.sources]
+        if note := inodes.fates(changes, sorted({*layout.occupied, *blind}), self.unlinked):
+            self._notes.append(("fates", note))
         faults += [self._store(*each, failed) for each in found]
         handles.shelved.clear()
         for use in layout.uses:

@@ -28,6 +28,7 @@ from tessel.worker.files.table import (
 from tessel.worker.files.table import Found as Found
 from tessel.worker.files.view import View
 
+UNLINKED = "u"  #: An event: the task has removed or replaced a file.
 _COARSEST_NS = 2 * 10**9  # Of the times that a copy can keep.
 _UNSEEN = Entry(0, None)
 _MET = {FOLDER: Shape.FOLDER, NOTHING: Shape.MISSING, NO_FOLDER: Shape.OTHER}
@@ -66,6 +67,7 @@ class Change(NamedTuple):
     found_mode: int | None = None  #: See `uses.Write`.
     owner: tuple[int, int] | None = None  #: See `tree.Stamp`.
     is_dated: bool = False  #: Whether the task has set a folder's time.
+    old: Found | None = None  #: The file that was there, if the task has changed that in place.
 
 
 class Footprint(NamedTuple):
@@ -124,6 +126,7 @@ def _made(
     view: View, entries: dict[str, Entry], left: dict[str, os.stat_result], above: Container[str]
 ) -> Iterator[Change]:
     new_folders: set[str] = set()
+    unlinked = set(view.table.paths_with(UNLINKED) if left else ())
     usual = left.get("") if view.table.state[0] & HAS_OWNERS else None
     for path, status in left.items():
         entry, private = entries.get(path, _UNSEEN), view.root + path
@@ -141,7 +144,8 @@ def _made(
             is_new = is_moved_in or (owner and entry.flags & WRITTEN)
             if is_new or not (is_as_given or _is_unchanged_copy(path, private, status, entry)):
                 found_mode = None if is_moved_in else entry.found.mode if entry.found else 0
-                yield Change(path, Kind.FILE, private, None, found_mode, owner)
+                old = None if is_moved_in or path in unlinked else entry.found
+                yield Change(path, Kind.FILE, private, None, found_mode, owner, old=old)
 
 
 def _is_unchanged_copy(path: str, private: str, status: os.stat_result, entry: Entry) -> bool:

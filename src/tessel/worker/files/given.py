@@ -62,6 +62,13 @@ class Given:
         self._tickets = sorted(tickets)
         return [*(version for version in named if version < 0), *self._tickets]
 
+    def folders(self, call: Call) -> dict[str, bool]:
+        """Return whether a folder is at each path that the script has given a call, or it found."""
+        gifts = [w for each in self.choose(call) if each < 0 for w in self._load(each).writes]
+        found = {read.path: read.sight for read in self._found_before}
+        found |= {write.path: write.sight for write in gifts}
+        return {path: sight.shape is Shape.FOLDER for path, sight in found.items()}
+
     def lay(self, layers: list[int], declared: set[str]) -> None:
         above = frozenset().union(*map(with_parents, declared))
         contents = self._merge([self._load(version) for version in layers])

@@ -37,6 +37,7 @@ from tessel.worker.files.dating import Dated, Dating, Origin, Undated
 from tessel.worker.files.footprint import is_inside
 from tessel.worker.files.mentions import SCRATCH
 from tessel.worker.files.moves import Moves
+from tessel.worker.files.new_folders import NewFolders
 from tessel.worker.files.order import Order
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.stamps import Pins, Stamper
@@ -190,14 +191,15 @@ class Layout:
         #: The private paths of the outputs.
         self.written = {view.root + use.real for use in self.uses if use.mode & WRITE}
 
-    def make(self) -> None:
+    def make(self, new: NewFolders) -> None:
         uses, root = self.uses, self._view.root
         paths = self.declared.union(self.links)
         folders = {path.rpartition("/")[0] for path in paths} | self._passed
         missing = {use.real.rpartition("/")[0] for use in uses if use.mode & NO_FOLDER}
         if missing:
             missing -= {use.real.rpartition("/")[0] for use in uses if use.sources}
-        self._view.declare(paths, folders, missing)
+        missing |= new.missing
+        self._view.declare(paths, folders | new.missing, missing)
         for path in paths:
             if root + path not in self.written:
                 self._view.table.mark(path, ONLY_READ)

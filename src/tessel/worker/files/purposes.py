@@ -60,8 +60,12 @@ def _only_tests(start: FrameType) -> bool:
     return False
 
 
-def _is_content(frame: FrameType) -> bool:
+def _is_content(first: FrameType) -> bool:
+    """Whether a folder is made, or tested for on the way to that, by code that would take any."""
+    frame = first
+    while _package_of(frame) in _PATH_MODULES and frame.f_code.co_name != "mkdir" and frame.f_back:
+        frame = frame.f_back
     if (package := _package_of(frame)) not in ("os", "pathlib"):
-        return package in (_PACKAGE, "tempfile")
+        return package in (_PACKAGE, "tempfile") and frame is first
     is_for_parent = frame.f_back is not None and frame.f_back.f_code is frame.f_code
     return is_for_parent or bool(frame.f_locals.get("exist_ok"))

@@ -13,11 +13,12 @@ from tessel.values.sights import MISSING, UNSTEADY
 from tessel.values.uses import Read, name_of
 from tessel.wire.work import Call
 from tessel.worker import rooting
-from tessel.worker.files import footprint, mentions, stand_ins, untraced
+from tessel.worker.files import footprint, inodes, mentions, stand_ins, untraced
 from tessel.worker.files.collect import Collector, Notes
 from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
-from tessel.worker.files.footprint import How, Kind
+from tessel.worker.files.footprint import UNLINKED, How, Kind
 from tessel.worker.files.layout import FileFault, Layout
+from tessel.worker.files.new_folders import NewFolders
 from tessel.worker.files.open_files import OpenFiles
 from tessel.worker.files.read_once import READ_ONCE
 from tessel.worker.files.shelf import Shelf
@@ -118,12 +119,17 @@ class Sandbox:
         self._is_tidy = False
         with self._table:
             layout = Layout(description, call, self.view, self._shelf, self._inputs)
+            given = self.undeclared.given.folders(call) if self.undeclared.is_busy else {}
+            outputs = [use.real for use in layout.uses if use.mode & tree.WRITE]
             try:
-                layout.make()
+                layout.make(new := NewFolders(description, outputs, given))
             except OSError as error:
                 raise self._blame(error) from None
         self._layout, self.has_scratch = layout, layout.has_scratch
         self.saw_order = False
+        found = [u.real for u in layout.uses if u.catalog.has_folder or u.catalog.census.items]
+        new.begin(found, self._table)
+        self._new_folders = new
         if layout.occupied and not self.undeclared.is_busy:
             self._lay_old_files(call)
         return layout.values
@@ -248,7 +254,13 @@ class Sandbox:
                 f"a static program locked {path}, a large ReadFile that other tasks share; declare"
                 " it as ReadWriteFile"
             )
+        twins = []
+        if state & NOTED and self._table.paths_with(inodes.LINKED):
+            outputs = [use.real for use in layout.uses if use.mode & tree.WRITE] if layout else []
+            twins = inodes.twins(self.view.root, outputs)
         if layout:
+            has_unlinked = state & (NOTED | HAS_REMOVED)
+            self._collector.unlinked = set(self._table.paths_with(UNLINKED) if has_unlinked else ())
             appended = {path for path, entry in entries.items() if entry.flags & How.APPENDED}
             for path in [path for path, entry in entries.items() if entry.flags & COPIED]:
                 layout.distrust(path)
@@ -260,6 +272,8 @@ class Sandbox:
             faults += self._collector.collect(
                 call, layout, appended, failed=failed, is_open=is_open
             )
+            left = [path for path, (mode, _) in self._collector.left.items() if mode]
+            self.undeclared.add_reads(list(self._new_folders.reads(left, self._table)))
         self._is_tidy = not (layout or self.view.given) or self.view.mirror.is_empty()
         if entries or not self._is_tidy or self._open_files.logs:
             self._hand_over(call, entries or dict(self._table.entries()), failed)
@@ -278,7 +292,8 @@ class Sandbox:
             if state & OUT_OF_TURN:
                 reads.append(Read(name_of(next(locks, "")), UNSTEADY, is_lock=True))
             self.undeclared.add_reads(reads)
-        return faults
+        self.undeclared.add_reads([Read(names[0], UNSTEADY, twins=names) for names in twins])
+        return faults + self.undeclared.take_faults()
 
     def _finish_writing(self) -> None:
         """The view is in force for this, since finalizers are part of the task."""

@@ -45,6 +45,7 @@ class Undeclared:
         purposes.listen(self._hear, view.table)
         self.retained, hooks.filling = Retained(self._listings), self._filling
         self._held: list[str] = []
+        self._faults: list[str] = []
         self._kept = KeptFolders(view, places)
         self._untracked = 0  # How many of the job's.
         self._taken: Uses | None = None
@@ -159,6 +160,7 @@ class Undeclared:
         written = {change.path for change in found.changes}
         for path in table.paths_with(CHOSEN) if seen else ():
             READ_ONCE.hear_of_compiled(path)
+        self._faults = list(_aliased(found.changes, reads))
         READ_ONCE.note(seen, written)
         for path in self._view.table.paths_with(TRIED_LOCK):
             if (path in seen or path in written) and not untracked.is_untracked(path):
@@ -169,6 +171,11 @@ class Undeclared:
                 )
         if uses.reads or uses.writes:
             self._taken, self.is_busy = uses, True
+
+    def take_faults(self) -> list[str]:
+        """Return what the last `take` found wrong."""
+        faults, self._faults = self._faults, []
+        return faults
 
     def add_reads(self, reads: list[Read]) -> None:
         if reads:
@@ -246,6 +253,8 @@ class Undeclared:
     def _add_write(self, uses: Uses, change: Change, start: int | None) -> None:
         path, private = change.path, change.private
         stamps = {"": tree.FRESH._replace(owner=change.owner)} if change.owner else {}
+        if change.found_mode and not change.old:  # Any other name of the old file keeps that.
+            stamps = {"": stamps.get("", tree.FRESH)._replace(is_replaced=True)}
         if change.kind is Kind.REMOVED:
             uses.add(path, Deed.REMOVE, MISSING, Packed(""))
         elif change.kind is not Kind.FILE:
@@ -275,6 +284,18 @@ class Undeclared:
         else:
             os.link(private, place)
         return place
+
+
+def _aliased(changes: list[Change], reads: dict[str, footprint.Read]) -> Iterator[str]:
+    """A file is changed in a private copy, which its other names do not show."""
+    changed = {change.old: change.path for change in changes if change.old}
+    others = [(read.found, path) for path, read in reads.items() if read.how & How.READ]
+    for file, path in [*others, *((each.old, each.path) for each in changes)] if changed else ():
+        if file and changed.get(file, path) != path:
+            yield (
+                f"the task changed {changed[file]} and used {path}, which are one file by a hard"
+                " link; declare both"
+            )
 
 
 def _start_of_addition(change: Change, read: footprint.Read | None) -> int | None:

@@ -126,15 +126,18 @@ class Checker:
         self._sizes: dict[str, int] = {}  # Of what they put in place.
         self._removed: dict[str, int] = {}
         self._restamped: set[str] = set()
+        self._has_twins = False  # Whether a write may show at another path too.
         self._on_disk: dict[str, Held] = {}
 
     def add_writes(self, task: Settled) -> None:
         if (uses := task.uses) is None:
             return
+        self._has_twins |= any(read.twins for read in uses.reads)
         for index, write in enumerate(uses.writes):
             path, ticket = write.path, task.report.ticket
             if (status := sights.status_of(path)) and restamps(write, uses.content(index), status):
                 self._restamped.add(path)
+            self._has_twins |= bool(status and S_ISREG(status.st_mode) and status.st_nlink > 1)
             if write.deed is not Deed.APPEND or self._is_removed(path):
                 self._sizes[path], self._added[path] = write.sight.size, 0
             else:
@@ -153,6 +156,8 @@ class Checker:
     def can_tell(self, task: Settled) -> bool:
         """What earlier appends leave is not known until they are on disk, nor writers' removals."""
         reads, ticket = task.uses.reads if task.uses else (), task.report.ticket
+        if self._has_twins:
+            return False
         assumed = (read.path for read in reads if read.old in (*_DOUBTFUL, Old.PERMISSIONS))
         if not all(self._past.knows_replaced(path, ticket) for path in assumed):
             return False
@@ -202,6 +207,8 @@ class Checker:
 
     def _check(self, read: Read, report: Report) -> Stale | None:
         path, ticket = read.path, report.ticket
+        if read.twins:
+            return None
         if read.locks is not None:
             locks = self._past.locks
             has_raced = report.floor >= 0 and locks.may_have_changed(path, ticket)

@@ -16,6 +16,7 @@ from tessel.script.files.names import Names, shown
 from tessel.script.files.placing import Layer
 from tessel.script.files.probes import opened
 from tessel.script.files.table import Table
+from tessel.script.files.twins import Twins, changed_by
 from tessel.script.files.undeclared import live_databases
 from tessel.script.files.undeclared.checks import Settled, Written, restamps, touches
 from tessel.script.files.undeclared.looks import Looks
@@ -52,13 +53,21 @@ class Writes:
         looks: Looks,
         written: Written,
         sites: Sites,
+        twins: Twins,
     ) -> None:
+        self._twins = twins
         self._disk, self._table, self._names, self._dates = disk, table, names, dates
         self._past, self._looks, self._written, self._sites = past, looks, written, sites
         self._ranks = 1  # The most writes that a task of this batch has.
         self._protected: set[str] = set()  # Folders that tasks have made, and then protected.
 
     def make(self, tasks: list[Settled]) -> None:
+        for task in tasks:
+            self._refuse_if_aliased(task)
+            for names in (
+                (read.twins for read in task.uses.reads if read.twins) if task.uses else ()
+            ):
+                self._twins.add(task.report.ticket, self._call(task.report), names)
         steps = self._without_live_databases(self._steps(tasks), tasks)
         if not steps:
             return
@@ -123,6 +132,21 @@ class Writes:
                     appending.pop(write.name, None)
         return steps
 
+    def _refuse_if_aliased(self, task: Settled) -> None:
+        """A task does not find its change to a declared file under an undeclared name of that."""
+        reads = task.uses.reads if task.uses else ()
+        files = [
+            read.path for read in reads if read.sight.shape is sights.Shape.FILE and not read.old
+        ]
+        for changed in changed_by(task.report.data) if files else ():
+            if (status := sights.status_of(changed)) and status.st_nlink > 1:
+                for path in files:
+                    if path != changed and sights.identity_of(path) == sights.identity(status):
+                        raise JobStopped(
+                            f"{self._call(task.report)} changed {shown(changed)} and used"
+                            f" {shown(path)}, which are one file by a hard link; declare both"
+                        )
+
     def _refuse_if_overtaken(self, step: _Step) -> None:
         """The script, or a declared write, must not have got to the path first."""
         path, ticket = step.write.path, step.report.ticket
@@ -152,6 +176,11 @@ class Writes:
 
     def _make(self, step: _Step) -> None:
         path, deed, sight = step.write.path, step.write.deed, step.write.sight
+        stamp = step.contents[0].stamps.get("", tree.FRESH)
+        if self._twins and (deed is Deed.REMOVE or stamp.is_replaced):
+            self._twins.forget(path)
+        elif self._twins and deed is not Deed.MAKE_FOLDER:
+            self._twins.join([path])
         ticket, status = step.report.ticket, sights.status_of(path)
         if deed is Deed.MAKE_FOLDER:
             is_made_since = bool(self._past.later(path, ticket))
@@ -206,12 +235,14 @@ class Writes:
         )
 
     def _refusal(self, step: _Step, path: str, why: str) -> JobStopped:
-        site = self._sites.by_number[step.report.site]
         verb = "removes" if step.write.deed is Deed.REMOVE else "writes"
         return JobStopped(
-            f"the task {site.name}, called at {site.file}:{site.line}, {verb} {shown(path)} without"
-            f" declaring it. {why}"
+            f"{self._call(step.report)} {verb} {shown(path)} without declaring it. {why}"
         )
+
+    def _call(self, report: Report) -> str:
+        site = self._sites.by_number[report.site]
+        return f"the task {site.name}, called at {site.file}:{site.line},"
 
 
 def _joined(path: str, additions: list[Tree], place: str) -> Tree:

@@ -1,0 +1,20 @@
+#: Proven limits
+#: An unsorted `os.listdir` or `glob` has its disk's order, so it differs between two disks line by line too. Sort it.
+#: Shows: FAULT: the task listed
+# The job's folder is in memory, where a listing goes by the order of writing. Line by line there, the task lists as the script does.
+. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+folder=$(mktemp -d /dev/shm/listing.XXXXXX) || exit 2
+cat > "$folder/job.py" <<'P'
+import os, tessel
+@tessel.task
+def names(folder: tessel.ReadDir):
+    return os.listdir(folder)
+os.mkdir("days")
+for name in "qazwsxedcrfv":
+    open(f"days/{name}", "w").close()
+print(names("days") == os.listdir("days"))
+P
+got=$(cd "$folder" && timeout 60 "$T" run job.py); status=$?
+rm -r "$folder"
+[ $status = 0 ] || exit 2
+[ "$got" = True ]; verdict $? "the task listed its folder in another order"
