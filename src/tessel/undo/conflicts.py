@@ -24,7 +24,7 @@ def plan_undo(
     `others` are the paths of other members than the next run's. Their changes just stay.
     """
     doubtful = [path for path in seal.doubtful if files.exists(path)]
-    records = run.records() + seals.as_new(seal.unlogged + doubtful)
+    records = run.records() + seals.as_new(doubtful)
     kept = [*choice.kept_paths, *_untracked(run, records), *_others_temporaries(run, records, seal)]
     model = Rewound(records, kept, is_copy=run.is_copy)
     model.leave(set(seal.vacant))

@@ -105,7 +105,7 @@ def _unexplained(
 ) -> Iterator[str]:
     """Yield what has changed with no record, under the directory and beside the run's files."""
     changed = changed_paths(records)
-    new = {each.path for each in records if each.kind == Kind.NEW} | set(seal.unlogged)
+    new = {each.path for each in records if each.kind == Kind.NEW}
     explained = changed | {os.path.dirname(path) for path in changed} | set(seal.paths)
     explained |= {os.path.dirname(run.relocate(run.entry.script)), run.relocate(run.entry.script)}
     above = set(files.upwards(run.index.directory))

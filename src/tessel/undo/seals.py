@@ -55,7 +55,6 @@ class Seal:
     paths: dict[str, Sealed] = field(default_factory=dict)
     own_rows: dict[str, list[rows.Rows]] = field(default_factory=dict)
     unchanged: list[str] = field(default_factory=list)  #: Files whose bytes are the originals.
-    unlogged: list[str] = field(default_factory=list)
     doubtful: list[str] = field(default_factory=list)  #: Their records may be lost, or never were.
     removed: list[str] = field(default_factory=list)  #: By a stranger, while the run was alive.
     vacant: list[str] = field(default_factory=list)  #: New names that it has removed again.
@@ -77,7 +76,7 @@ def load(run: LoggedRun) -> Seal | None:
 
     seal.paths = {now(path): Sealed(*each) for path, each in seal.paths.items()}
     seal.own_rows = {now(p): [rows.Rows(*r) for r in each] for p, each in seal.own_rows.items()}
-    for paths in seal.unchanged, seal.unlogged, seal.doubtful, seal.removed, seal.vacant:
+    for paths in seal.unchanged, seal.doubtful, seal.removed, seal.vacant:
         paths[:] = map(now, paths)
     return seal
 
@@ -108,7 +107,7 @@ def make(run: LoggedRun) -> Seal:
             changed -= lead_of(run.store_near(path)) if status.st_dev != device else 0
         return changed > end
 
-    model = Rewound(records + as_new(seal.unlogged), is_copy=run.is_copy)
+    model = Rewound(records, is_copy=run.is_copy)
     found = {node: subjects(node) for node in model.nodes}
     paths = {path for pairs in found.values() for path, _ in pairs} | set(model.coming())
     is_known = not (has_lost_writes or run.is_copy)
