@@ -185,26 +185,11 @@ static PyObject *get_address(PyObject *array, void *usual) {
     return get_as_usual(array, usual);
 }
 
-typedef PyObject *(*Method)(PyObject *, PyObject *const *, Py_ssize_t, PyObject *);
-static Method usual_dlpack;
+static FastMethod usual_dlpack;
 
 static PyObject *get_dlpack(PyObject *array, PyObject *const *args, Py_ssize_t count, PyObject *names) {
     mark(&exposed, array);
     return usual_dlpack(array, args, count, names);
-}
-
-static int intercept_dlpack(PyObject *cls) {
-    PyObject *method = PyObject_GetAttrString(cls, "__dlpack__");
-    Py_XDECREF(method); /* The class has it too. */
-    int is_compiled = method && Py_IS_TYPE(method, &PyMethodDescr_Type);
-    PyMethodDef *definition = is_compiled ? ((PyMethodDescrObject *)method)->d_method : NULL;
-    if (definition == NULL || definition->ml_flags != (METH_FASTCALL | METH_KEYWORDS)) {
-        PyErr_Format(PyExc_RuntimeError, "Tessel does not know this version of %R", cls);
-        return -1;
-    }
-    usual_dlpack = (Method)(void (*)(void))definition->ml_meth;
-    definition->ml_meth = (PyCFunction)(void (*)(void))get_dlpack;
-    return 0;
 }
 
 static PyObject *get_iterator(PyObject *array, void *usual) {
@@ -222,7 +207,7 @@ static PyObject *watch_arrays(PyObject *module, PyObject *cls) {
                  intercept_attribute(cls, "ctypes", get_address, NULL) ||
                  intercept_attribute(cls, "__array_interface__", get_address, NULL) ||
                  intercept_attribute(cls, "__array_struct__", get_address, NULL) ||
-                 intercept_dlpack(cls);
+                 !(usual_dlpack = intercept_method(array_class->tp_methods, "__dlpack__", get_dlpack));
     return failed ? NULL : Py_NewRef(Py_None);
 }
 

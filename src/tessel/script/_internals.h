@@ -46,3 +46,19 @@ static inline int intercept_attribute(PyObject *cls, const char *name, getter ge
     definition->closure = usual;
     return 0;
 }
+
+typedef PyObject *(*FastMethod)(PyObject *, PyObject *const *, Py_ssize_t, PyObject *);
+
+/* Give one of a class's or module's compiled functions other code. Return the old, or NULL. */
+static inline FastMethod intercept_method(PyMethodDef *definition, const char *name, FastMethod code) {
+    while (definition->ml_name != NULL && strcmp(definition->ml_name, name) != 0) {
+        definition++;
+    }
+    if (definition->ml_flags != (METH_FASTCALL | METH_KEYWORDS)) {
+        PyErr_Format(PyExc_RuntimeError, "Tessel does not know this version of %s", name);
+        return NULL;
+    }
+    FastMethod usual = (FastMethod)(void (*)(void))definition->ml_meth;
+    definition->ml_meth = (PyCFunction)(void (*)(void))code;
+    return usual;
+}

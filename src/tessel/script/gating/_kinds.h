@@ -55,14 +55,22 @@ static inline int recall(const Facts *facts, const void *key) {
     return facts->slots[at].key ? facts->slots[at].fact : -1;
 }
 
+/* While an audit hook runs: where to note that it has asked the gate, and whether it is asking. */
+static __thread int *listener_asks, listener_is_asking;
+
 static PyObject *call_python(const char *module, const char *name, PyObject *const *args,
                              size_t count) {
+    int was_asking = listener_is_asking;
+    if (listener_asks != NULL) {
+        *listener_asks = listener_is_asking = 1;
+    }
     PyObject *loaded = PyDict_GetItemString(PyImport_GetModuleDict(), module);
     loaded = loaded ? Py_NewRef(loaded) : PyImport_ImportModule(module);
     PyObject *function = loaded ? PyObject_GetAttrString(loaded, name) : NULL;
     PyObject *result = function ? PyObject_Vectorcall(function, args, count, NULL) : NULL;
     Py_XDECREF(function);
     Py_XDECREF(loaded);
+    listener_is_asking = was_asking;
     return result;
 }
 

@@ -6,6 +6,7 @@
 #include <stddef.h>
 
 #include "../_exposure.h"
+#include "../_internals.h"
 
 static PyObject *marker, *func_name, *partial_class;
 static Exposure *exposure;
@@ -366,6 +367,44 @@ static PyObject *new_call(PyObject *function, int manner) {
     return (PyObject *)self;
 }
 
+/* Audit hooks -------------------------------------------------------------------------------- */
+
+/* The gate raises audit events. A hook that heard those of its own questions would ask again. */
+static PyObject *call_listener(Call *self, PyObject *const *args, size_t flags, PyObject *names) {
+    if (listener_is_asking && self->manner) {
+        Py_RETURN_NONE;
+    }
+    int *outer = listener_asks;
+    listener_asks = &self->manner;
+    PyObject *result = PyObject_Vectorcall(self->function, args, flags, names);
+    listener_asks = outer;
+    return result;
+}
+
+static FastMethod usual_add_listener;
+
+static PyObject *add_listener(PyObject *sys, PyObject *const *args, Py_ssize_t count, PyObject *names) {
+    if (count + (names ? PyTuple_GET_SIZE(names) : 0) != 1) {
+        return usual_add_listener(sys, args, count, names);
+    }
+    PyObject *relay = new_call(args[0], 0);
+    if (relay == NULL) {
+        return NULL;
+    }
+    ((Call *)relay)->vectorcall = (vectorcallfunc)call_listener;
+    PyObject *result = usual_add_listener(sys, &relay, count, names);
+    Py_DECREF(relay);
+    return result;
+}
+
+static int relay_listeners(void) {
+    PyObject *sys = PyImport_ImportModule("sys");
+    PyModuleDef *definition = sys ? PyModule_GetDef(sys) : NULL;
+    Py_XDECREF(sys);
+    usual_add_listener = definition ? intercept_method(definition->m_methods, "addaudithook", add_listener) : NULL;
+    return usual_add_listener ? 0 : -1;
+}
+
 static int prepare_relays(void) {
     marker = PyUnicode_InternFromString("__tessel__");
     func_name = PyUnicode_InternFromString("func");
@@ -374,6 +413,6 @@ static int prepare_relays(void) {
     exposure = capsule ? PyCapsule_GetPointer(capsule, EXPOSURE_CAPSULE) : NULL;
     int is_ready = exposure && marker && func_name && partial_class &&
                    PyType_Ready(&TargetType) == 0 && PyType_Ready(&ItemsType) == 0 &&
-                   PyType_Ready(&CallType) == 0;
+                   PyType_Ready(&CallType) == 0 && relay_listeners() == 0;
     return is_ready ? 0 : -1;
 }
