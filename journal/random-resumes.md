@@ -7,8 +7,9 @@ transaction needed a judge that knows nothing of its design.
 
 ## Choice
 
-`tests/resume/generator` draws a script from 21 kinds of step, some behind done-markers, and one to three stops: `kill -9`, Ctrl-C, an exception, or a kill as
-soon as the undo changes a file. Between runs it may edit the script, its argument or an input, or take an empty `TESSEL_HOME`. The script runs on a cluster,
+`tests/resume/generator` draws a script from 23 kinds of step, some behind done-markers, and one to three stops: `kill -9`, Ctrl-C, an exception, or a kill as
+soon as the undo changes a file. Between runs it may edit the script, its argument or an input, or take an empty `TESSEL_HOME`. It may also
+flip a switch file, query a database, or run an analysis or another member. The script runs on a cluster,
 embedded, under plain `python`, or as a notebook's cells. The last run's output, files and modes must be those of one uninterrupted run of the oracle.
 
 A seed fixes the script and the plan, but not the instant of a kill. Fixing that too would have needed hooks in the product, and `tests/undo` already kills at each step.

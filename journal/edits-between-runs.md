@@ -1,0 +1,72 @@
+# What a resume does about changes between runs
+
+## The problem
+
+A resume undoes the stopped run. What becomes of that run's files after an edit had grown two sets of rules, one for returning a
+leftover and one for having missed it, and they disagreed. Random programs of operations on paths, killed and then edited, got back
+files that the script had removed. A mend hid that, by counting a tested file as an input only inside the job's folder. And several
+resumes that 0.3.2 got right were refused.
+
+## The rule
+
+`undo/footprints.py` asks one question of each undone path: has a later run dealt with it, by changing it, by removing or renaming a
+folder above it, or by making a stand-in?
+
+| The new run | The stopped run's other files |
+| --- | --- |
+| Is the same | Are saved. |
+| Is edited, and did not look for them | Return. |
+| Is edited, looked for them, and dealt with none | It is an analysis. It is undone, and run again on top of them. |
+| Is edited, looked for some, and dealt with others | It is undone, and asks. No order of the two runs gives its result. |
+| Has other variables, and dealt with none | They are another member's. They return as a stopped run, which the next run undoes. |
+
+## Analyses
+
+| Option | Verdict |
+| --- | --- |
+| Keep the files whenever a tested file has gone | A flag that only caused the crash looks the same, and the updates would double. |
+| Return the files at the first look for them | A done-marker is such a look. Up to there, a resume and an analysis are the same run. |
+| Ask at the end, as before | Never wrong, but 0.3.2 needed no flag. |
+| **Decide at the end, and start the interpreter again** | Chosen. Output that follows the first such look is held, for 20 s at most. |
+
+The script's own lines run twice, and standard error shows both goes. Where that could show in another way (piped input, a program
+that prints, a server, an untracked path, lines before the import, a notebook), the run asks as before. So it does if the second go
+changes one of the files. An analysis that ends with 0 finishes the job, as it did in 0.3.2 and does under `--keep`.
+
+## Databases
+
+Opening a killed job's database moves its log into it, with no before-image. Copying at each `connect` would cost every run the whole
+file, so the watcher copies with the seal, and only if a side file was left. A resume opens that copy with SQLite: equal bytes show
+that the stranger only read. DuckDB gets the question, and `--undo` works. With no copy (over 1 GB, no watcher, or a reader that came
+first), the run stops and wants the original. Before, a reader that came before the seal made even SQLite's rows double in silence.
+
+## What cannot be done
+
+**`dated_part_returns_after_edit`.** Take `write(f"part-{os.getpid()}", result)` and `write(f"part-{station}", result)`. Stop each,
+and edit the line that gives the station and so the result. With the ids and the stations both 4727 and then 4790, the two make the
+same system calls. The first wants the old file gone, and the second is promised that it is back. Waiting shows nothing more. Asking
+would stop every edit that renames an output, and it would come after the work. So the file returns, and the run names it.
+
+Between the two, `undo/stand_ins.py` still goes by appearances. Names that differ in a scrambled token, or that differ much and hold the
+same bytes, stand in for each other. That is a guess, and it errs both ways: a file named by a hash of its parameters is saved where it
+should return, and a short random token can pass for a word. It only chooses between two places, both named, and loses nothing.
+
+**`bare_copy_starts_new_job`.** A job stops with `state.txt` at 105. `cp w/* copy` and `printf 105 > copy/state.txt` leave the same
+folder, and the second must start a job. A marker file would not be copied either. Comparing new folders with all stopped jobs by
+their bytes alone refused unrelated folders in the tests. So a copy is known only beside its source, or with its times.
+
+## Wrong guesses
+
+- That a file which the job missed, and which is now there, was supplied by the user. A kill inside the job's own `open` leaves one
+  too (seed 60). It must be younger than the run's end.
+- That only a member's last run matters. Its older, edited runs' files returned for good, and were updated twice (seeds 13, 34, 36).
+- That sending output through the spool early changes nothing. It set a variable, and no recorded program was replayed.
+
+## Special cases that stay
+
+Git's index is known by name: `git status` rewrites it, and no general rule tells that from an update. SQLite's side files are too.
+
+## Costs
+
+On a busy machine, an analysis of two members on an embedded cluster took 2.1, 3.8 and 1.6 s. With `--keep`, in turn with those, it took
+0.6, 1.9 and 1.1 s. Each start pays 4 to 5 ms for the digest of its variables. The cost for each task, one more test of a flag, was not measured.
