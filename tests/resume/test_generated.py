@@ -1,0 +1,12 @@
+"""A few seeds of `generator`, among them those that have found bugs."""
+
+import pytest
+
+from tests.resume.generator.scripts import make_plan
+from tests.resume.generator.trials import Trial
+
+
+@pytest.mark.parametrize("seed", [10, 13, 34, 36])
+def test_a_random_script_resumes(seed, cluster, tmp_path):
+    verdict = Trial(make_plan(seed), tmp_path.resolve(), cluster).run()
+    assert verdict.word == "right", verdict.detail
