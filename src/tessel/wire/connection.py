@@ -30,7 +30,7 @@ from tessel.wire.background import spawn
 from tessel.wire.framing import Address, FrameReader, Message, ProtocolError, append_frame
 from tessel.wire.tls import client_context, server_context
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 KEEP_ALIVE_SECONDS = 1.0
 SILENCE_LIMIT_BEATS = 5
 CONNECT_SECONDS = 5.0

@@ -14,6 +14,8 @@ MENDED = {
     1: "state that a task leaves in its process or in a library, libraries' settings such as the"
     " precision of JAX and PyTorch, files' permissions and links, temporary files, and the"
     " environment of MPI and threads",
+    2: "files' times, variables that tasks set, files that a library reads once, and what an"
+    " object's pickle leaves out",
 }
 
 
