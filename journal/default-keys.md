@@ -32,3 +32,5 @@ would cover that, and make serial each ensemble whose members miss different key
 the table is listed. That was right before, where the text showed it.
 
 **Cost.** A loop that takes `len(table)` between calls which carry the table waits for each, with a notice.
+On a busy machine, 200 tasks of 50 ms with a small dict took 2.56, 2.59 and 2.56 s on 4 slots with release 0.3.2, and 2.58, 2.58 and
+2.57 s with this and all other changes since. The change was not timed by itself.

@@ -47,7 +47,7 @@ from tessel.script.sites import Site, Sites
 from tessel.script.start.hosted import ipython
 from tessel.script.submit import Form, Submit
 from tessel.script.tasks import Task
-from tessel.values import builtin
+from tessel.values import builtin, literals
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
 from tessel.values.errors import CannotTravel, TaskMisuse
@@ -242,6 +242,9 @@ class Caller:
             if callable(sent):
                 return sent(functools.partial(self._run_here, line, task, args, kwargs, caller))
             ticket, written, must_wait = sent
+            if literals.is_pickling and (given := literals.among(args, kwargs)):
+                results = range(ticket + 1, ticket + 1 + line.results)
+                self._waiter.aliases.literals.update(dict.fromkeys(results, given))
             if ticket == self._waiter.aliases.mortal_ticket and caller not in self._sites.mapping:
                 must_wait = self._outlast_arguments(site, ticket)
             if line.is_usual:

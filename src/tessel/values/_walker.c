@@ -27,7 +27,7 @@ typedef struct {
 
 static PyObject *NO_ITEMS, *NO_ENTRIES;
 static PyObject *ATOMS, *SEEN, *INPUT, *ATOM_TUPLE, *Ref;
-static PyObject *NUMPY_NAN, *MATH_NAN;
+static PyObject *NUMPY_NAN, *MATH_NAN, *singled_out;
 static PyObject *HANDLERS_NAME, *SUBSTITUTE_NAME, *REFUSE_CYCLE_NAME;
 
 static int is_container(PyObject *value) {
@@ -37,6 +37,10 @@ static int is_container(PyObject *value) {
 static int is_atom(PyObject *value) {
     /* These travel by name, since `is`, `in` and sets tell them from other NaNs. */
     if (value == NUMPY_NAN || value == MATH_NAN) {
+        return 0;
+    }
+    if (PyDict_GET_SIZE(singled_out) && PyUnicode_CheckExact(value) &&
+        PyDict_GetItem(singled_out, value) == value) {
         return 0;
     }
     for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(ATOMS); at++) {
@@ -392,6 +396,7 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.values._walker",
 PyMODINIT_FUNC PyInit__walker(void) {
     PyObject *atoms;
     if (!(NO_ITEMS = PyTuple_New(0)) || !(NO_ENTRIES = PyDict_New()) ||
+        !(singled_out = import_from("tessel.values.literals", "singled_out")) ||
         !(atoms = import_from("tessel.values.nodes", "ATOMS")) ||
         !(ATOMS = PySequence_Tuple(atoms)) ||
         !(SEEN = import_from("tessel.values.nodes", "SEEN")) ||

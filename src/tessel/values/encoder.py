@@ -122,7 +122,8 @@ class Encoder(Walker):
 
     def _substitute(self, value: Any, mark: Any) -> Node:
         if type(mark) is literals.Constant:
-            return nodes.CONSTANT, self.node(literals.original), [self._tuple(value, id(value))]
+            copy = value if type(value) is str else self._tuple(value, id(value))
+            return nodes.CONSTANT, self.node(mark.find), [copy]
         node = self.node(mark)
         self.numbers[id(value)] = self.numbers[id(mark)]
         self.sealed.append((range(0), value))  # Keeps its id in use.
@@ -405,6 +406,7 @@ _imported: dict[int, tuple[Node, Any]] = {}
 Handler = Callable[[Encoder, Any, int], Node]
 _USUAL: dict[type, Handler] = {
     float: Encoder._nan,  # The walker takes all others for atoms.
+    str: lambda encoder, value, key: value,  # Likewise; see `literals.singled_out`.
     tuple: Encoder._tuple,
     list: Encoder._list,
     dict: Encoder._dict,

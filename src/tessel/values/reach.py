@@ -37,6 +37,7 @@ from tessel.values import (
     codec,
     definitions,
     imports,
+    literals,
     places,
     singletons,
 )
@@ -304,6 +305,7 @@ class Reach:
 
     def _add_static(self, place: PlaceKey, value: Any) -> None:
         found: list[str] = []
+        literals.note_global(value)
         try:
             self.static[place], found = _encode_place(place, value)
         except CannotTravel as error:

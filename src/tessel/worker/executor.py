@@ -83,6 +83,7 @@ class Executor:
         self._defaults = Defaults(self._versions)
         self._reports: dict[int, TaskReport] = {}  # Of the running unit, by ticket.
         self._outputs: Outputs
+        self._literals: dict[bytes, Any] = {}  # Among the running call's arguments.
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
         self._guest = Guest(self._view.enter_directory, self._discard)
@@ -274,7 +275,9 @@ class Executor:
         if self._in_sandbox or self._view_state[0]:
             self._leave_sandbox(call, failed=False)
             self._undeclared.refuse_changed_input(call.outputs[result is None :])
-        if type(result) in ATOMS:
+        if type(result) in ATOMS and not (
+            literals.is_pickling and literals.is_lent(result, self._literals)
+        ):
             self._add(call.ticket + 1, codec.encode([result]))
         else:
             self._store(call, program, [[result]], None)
@@ -311,6 +314,8 @@ class Executor:
         return arguments
 
     def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+        if literals.is_pickling:
+            self._literals = literals.among(args, kwargs)
         is_followed = _libraries or program.caches or self._residue.is_busy
         if is_followed or self._variables.given:
             self._residue.before_task(program)
@@ -433,7 +438,8 @@ class Executor:
             self._stored = index + 1
 
     def _store_one(self, version: int, group: list[Any], *, shared: bool) -> None:
-        pieces = None if shared else codec.encode_simple(group)
+        needs_tree = shared or (literals.is_pickling and literals.is_lent(group[0], self._literals))
+        pieces = None if needs_tree else codec.encode_simple(group)
         if pieces is None:
             pieces = self._encode(group).pieces(shared=shared)
         elif self._has_scratch and type(group[0]) in ATOMS:
@@ -442,7 +448,11 @@ class Executor:
             self._add(version, pieces)
 
     def _encode(self, group: list[Any]) -> codec.Encoding:
-        encoding = codec.Encoding(group, literals.refer if literals.is_pickling else None)
+        if literals.is_pickling:
+            with literals.of_call(self._literals, is_encoding=True):
+                encoding = codec.Encoding(group, literals.refer)
+        else:
+            encoding = codec.Encoding(group)
         if self._has_scratch:
             self._sandbox.search(encoding)
         return encoding

@@ -1,6 +1,7 @@
 #: Wrong answers
 #: Compiled code in a task, such as msgspec's, reads a `defaultdict` without calling its methods: it misses the keys
-#: that earlier tasks' look-ups have added. Use `.get` in those, or give it `dict(table)`.
+#: that earlier tasks' look-ups have added. So can a view, such as `table.keys()`, that you took before those calls, if
+#: you pass it to a task or, from Python 3.13, to `list`. Use `.get` in tasks.
 #: Shows: another stdout: exit status 0
 """One task adds a key, and the next hands the table to an encoder."""
 

@@ -44,7 +44,7 @@ from tessel.script.sharing.defaults import Defaults
 from tessel.script.sharing.kept import TICK, Keeper, Kept
 from tessel.script.sharing.suspects import NO_GROUPS, Groups, Suspects
 from tessel.script.sites import Sites, has_finalizer
-from tessel.values import codec, gaps, hooks
+from tessel.values import codec, gaps, hooks, literals
 from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
@@ -107,6 +107,7 @@ class Aliases:
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
         self._read: set[int] = set()
         self._written: set[int] = set()
+        self.literals: dict[int, dict[bytes, Any]] = {}  #: By result; see `values.literals.among`.
         self._time = 0.0
         self._last_synced = 0
         self._heals = False
@@ -246,6 +247,9 @@ class Aliases:
 
         With `is_filled`, `into` is one ordinary array or None, whose memory is up to date already.
         """
+        if given := self.literals.pop(version, None):
+            with literals.of_call(given, is_encoding=False):
+                return self.decode(version, data, into, is_filled=is_filled)
         if not self.is_involved(version, data):
             return [*into] if is_filled else codec.decode(data, into)
         keeper = self._keeper
@@ -397,6 +401,8 @@ class Aliases:
 
     def _note_dropped(self, versions: list[int]) -> None:
         self._read.difference_update(versions)
+        for version in versions if self.literals else ():
+            self.literals.pop(version, None)
         self._written.difference_update(versions)
         self._suspects.forget(versions)
         self._log((DROP, 0, versions))
