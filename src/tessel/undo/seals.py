@@ -69,7 +69,7 @@ class Seal:
 def load(run: LoggedRun) -> Seal | None:
     if (fields := files.load(f"{run.folder}/seal")) is None:
         return None
-    seal = Seal(**fields)
+    seal = Seal(**{name: fields[name] for name in fields.keys() & Seal.__dataclass_fields__})
 
     def now(path: str) -> str:
         return run.index.relocate(path, seal.directory, seal.folder)
