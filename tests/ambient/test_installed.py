@@ -29,17 +29,19 @@ def cases(*tables):
 
 @pytest.fixture(scope="session")
 def site(tmp_path_factory):
-    """A folder in which two made-up libraries are installed."""
+    """A folder in which some made-up libraries are installed."""
     folder = tmp_path_factory.mktemp("shared-installed") / "site-packages"
     folder.mkdir()
-    shutil.copy(HERE / "planet.py", folder)
-    module = folder / f"dial{sysconfig.get_config_var('EXT_SUFFIX')}"
+    for source in HERE.glob("*.py"):
+        shutil.copy(source, folder)
     headers = f"-I{sysconfig.get_path('include')}"
-    subprocess.run(["cc", "-shared", "-fPIC", headers, HERE / "dial.c", "-o", module], check=True)
+    for source in HERE.glob("*.c"):
+        module = folder / f"{source.stem}{sysconfig.get_config_var('EXT_SUFFIX')}"
+        subprocess.run(["cc", "-shared", "-fPIC", headers, source, "-o", module], check=True)
     return folder
 
 
-@cases("steps", "objects")
+@cases("steps", "settings", "objects")
 def test_made_up_library(case, site, cluster, tmp_path):
     script = f"import sys; sys.path.append({str(site)!r})\n{case.files[SCRIPT]}"
     case = Case(case.name, case.files | {SCRIPT: script})
@@ -51,6 +53,7 @@ def test_made_up_library(case, site, cluster, tmp_path):
     if allowed := case.marked("stops here"):
         assert actual.status != 0 and allowed & lines_named(actual.stderr), str(actual)
         assert expected.stdout.startswith(actual.stdout), str(actual)
+        assert "TaskMisuse" in actual.stderr or not case.name.startswith("settings/"), str(actual)
         return
     assert_same(expected, actual)
     if sent := re.search(r"# sent: (\d+)", script):
@@ -85,3 +88,18 @@ def test_resume_keeps_only_the_results_of_the_same_setting(site, tmp_path):
 
     assert outcome.stdout == "(1, 0, 0) (1, 0, 3)\n", str(outcome)
     assert outcome.report["skipped"] == 3
+
+
+def test_same_command_waits_for_a_task_that_changed_a_setting(site, tmp_path):
+    script = f"""
+        import sys; sys.path.append({str(site)!r})
+        import ocean, tessel
+        fit = tessel.task(lambda run, value: (ocean.density(), run.fit(value)))
+        print([fit(ocean.Run(), value) for value in (0, 1, 0, 2)], ocean.density())
+    """
+    write_files(tmp_path, {SCRIPT: script})
+
+    stopped, outcome = EMBEDDED.run(tmp_path), EMBEDDED.run(tmp_path)
+
+    assert stopped.stdout == "" and "run the same command again" in stopped.stderr, str(stopped)
+    assert outcome.stdout == "[(0, 0), (0, 2), (1, 0), (1, 4)] 2\n", str(outcome)

@@ -115,3 +115,20 @@ InteractiveShell.instance().run_cell("%run job.py\\n%run job.py")
     runner = python(cluster, "-c")
     outcome = runner.run(tmp_path, shell, env={"IPYTHONDIR": str(tmp_path / "ipython")})
     assert (outcome.status, outcome.stdout) == (0, "True\nTrue\n"), str(outcome)
+
+
+def test_cell_seeds_before_it_imports_tessel(cluster, tmp_path):
+    cells = [
+        "import random\ndef prepare(): random.seed(1)\nprepare()",
+        "import tessel",
+        "print(tessel.task(lambda: random.random())())",
+    ]
+    shell = f"""
+from IPython.core.interactiveshell import InteractiveShell
+shell = InteractiveShell.instance()
+shell.showtraceback = lambda *_, **__: None
+print([shell.run_cell(cell, store_history=True) for cell in {cells!r}][-1].error_in_exec)
+"""
+    runner = python(cluster, "-c")
+    outcome = runner.run(tmp_path, shell, env={"IPYTHONDIR": str(tmp_path / "ipython")})
+    assert outcome.stdout.startswith("the task draws from the global generator"), str(outcome)

@@ -11,18 +11,19 @@ Import it before the script's first line. It leaves NumPy for the script to impo
 import contextlib
 import contextvars
 import dis
-import enum
 import gc
 import importlib
 import inspect
 import itertools
-import os
 import re
 import sys
 import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from tessel.ambient.installed.inventory import HARMLESS
+from tessel.ambient.installed.places import set_variable
+from tessel.ambient.installed.purposes import is_plain
 from tessel.ambient.installed.steps import taken
 from tessel.ambient.tables import ABSENT, Table, differs, store
 from tessel.values import hooks
@@ -43,14 +44,9 @@ OWN = re.compile(
     r"|numpy\.(random|_core)|pandas\._config|xarray\.core\.options|donfig"
     r"|matplotlib(?!\.dates)|numba)\b|.*threads$"
 )
-#: A flag that says "done" must never reach a process that has not done it.
-_INCIDENTAL = re.compile(r"^__|cache|memo(?!ry)|lock$|warned|init(ed|iali[sz]ed)|loaded", re.I)
-_PLAIN = (str, bytes, int, float, complex, types.NoneType, enum.Enum, os.PathLike)
-_PLAIN += (type, types.FunctionType, types.BuiltinFunctionType)  # type: ignore[assignment]
 _ROUTINES = (types.FunctionType, types.BuiltinFunctionType, types.MethodType, type)
-_CONTAINERS = (dict, list, set, tuple, frozenset)
 NAME, _CALL = "data", "()"
-_HELPER_DEPTH, _DATA_DEPTH = 3, 6
+_HELPER_DEPTH = 3
 
 #: For each watched global: the caches that its setter names, and so probably clears.
 _roots: dict[Path, list[Path]] = {}
@@ -146,7 +142,7 @@ def _survey(function: Any) -> tuple[list[Path], list[Path]]:
     return [
         root
         for root, value in named.items()
-        if not (_INCIDENTAL.search(root[1]) or inspect.isroutine(value) or inspect.ismodule(value))
+        if not (HARMLESS.search(root[1]) or inspect.isroutine(value) or inspect.ismodule(value))
     ], caches
 
 
@@ -162,7 +158,7 @@ def _getter(module: Any, setter: str) -> Any:
     getter = vars(module).get(re.sub("^set", "get", setter)) if is_pair else None
     if callable(getter) and not inspect.isfunction(getter) and not OWN.match(setter):
         with contextlib.suppress(Exception):
-            return _is_plain(getter()) and getter
+            return is_plain(getter()) and getter
     return None
 
 
@@ -196,7 +192,7 @@ def _may_change(value: Any, steps: list[dis.Instruction]) -> bool:
     """Say whether these steps could change a global's value in place."""
     if inspect.isclass(value):
         return any(step.opname == "STORE_ATTR" for step in steps)
-    is_constant = isinstance(value, (*_PLAIN, tuple, frozenset))
+    is_constant = is_plain(value, 0) or isinstance(value, tuple | frozenset)
     return not (is_constant or OWN.match(type(value).__module__))
 
 
@@ -224,14 +220,7 @@ def _stored_by(function: types.FunctionType) -> list[str]:
             one[0] == "STORE_ATTR" or one[1] == "update" or two[0] == "STORE_SUBSCR"
         ):
             found.append(value)
-    return list(itertools.filterfalse(_INCIDENTAL.search, found))
-
-
-def _is_plain(value: Any, depth: int = _DATA_DEPTH) -> bool:
-    if type(value) in _CONTAINERS:
-        items = [*value, *value.values()] if type(value) is dict else value
-        return depth > 0 and all(_is_plain(item, depth - 1) for item in items)
-    return isinstance(value, _PLAIN) or type(value).__module__ in ("numpy.dtypes", "datetime")
+    return list(itertools.filterfalse(HARMLESS.search, found))
 
 
 def _copy(value: Any, guard: Guard) -> Any:
@@ -270,13 +259,13 @@ def _leaves(path: Path, guard: Guard, holder: Any = None) -> Iterator[tuple[Path
         context = value
         guard.expect_same(lambda: context.get(ABSENT), value := context.get(ABSENT))
     is_holder = len(path) == 2 and inspect.isclass(value)
-    if _is_plain(value) and not is_holder:
+    if is_plain(value) and not is_holder:
         yield path, _copy(value, guard)
     elif len(path) < 4 and not inspect.ismodule(value):
         guard.keep_size(inside := _inside(value))
         for key, item in list(dict.items(inside)):
             is_method = is_holder and hasattr(item, "__get__")
-            if type(key) is str and not (is_method or _INCIDENTAL.search(key)):
+            if type(key) is str and not (is_method or HARMLESS.search(key)):
                 yield from _leaves((*path, key), guard, value)
 
 
@@ -294,7 +283,7 @@ def _write(_: Any, path: Path, value: Any) -> None:
         holder = dict.get(_inside(holder), key)
     old: Any = dict.get(_inside(holder), path[-1])
     if type(old) is contextvars.ContextVar:
-        _set_variable(old, value)
+        set_variable(old, value)
     elif type(old) is type(value) in (dict, list, set):  # Others may hold it too.
         old.clear()
         (old.extend if type(old) is list else old.update)(_copy(value, Guard()))
@@ -305,17 +294,6 @@ def _write(_: Any, path: Path, value: Any) -> None:
     for module, name in _roots.get(path[:2], ()):
         if (cache := getattr(sys.modules.get(module), name, None)) is not None:
             cache.clear() if type(cache) is dict else cache.cache_clear()
-
-
-_tokens: dict[Any, Any] = {}
-
-
-def _set_variable(variable: contextvars.ContextVar[Any], value: Any) -> None:
-    """Only the token of the first change can make a variable unset again."""
-    if value is not ABSENT:
-        _tokens.setdefault(variable, variable.set(value))
-    elif variable in _tokens:
-        variable.reset(_tokens.pop(variable))
 
 
 def _read(guard: Guard) -> dict[Path, Any]:

@@ -7,6 +7,7 @@ state, since asking a generator for its state takes longer than a small task.
 Import it before the script's first line. It leaves NumPy for the script to import.
 """
 
+import contextlib
 import ctypes
 import functools
 import importlib
@@ -14,7 +15,7 @@ import operator
 import os
 import random
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import Any
 
@@ -99,6 +100,19 @@ GENERATORS: list[GlobalGenerator] = []
 untouched = Guard()
 #: Names of the modules whose streams are repeatable now.
 seeded: tuple[str, ...] = ()
+
+
+@contextlib.contextmanager
+def put_back() -> Iterator[None]:
+    """For a library's seeding that the user's code has not asked for, and which may seed these."""
+    global seeded
+    names, before = seeded, [(g, bytes(g._state), g.reseeded, g.drew_first) for g in GENERATORS]
+    try:
+        yield
+    finally:
+        seeded = names
+        for each, state, reseeded, drew_first in before:
+            each._state[:], each.reseeded, each.drew_first = state, reseeded, drew_first
 
 
 def _watch_python() -> None:

@@ -22,7 +22,7 @@ from tessel.ambient.binding import Binding
 from tessel.ambient.carried import Carried
 from tessel.ambient.generators import GENERATORS
 from tessel.ambient.handed import Taken
-from tessel.ambient.installed import results
+from tessel.ambient.installed import importing, packages, places, purposes, results, settings
 from tessel.ambient.installed.replayer import Replayer
 from tessel.ambient.installed.steps import Step
 from tessel.ambient.standard_input import Bait
@@ -31,9 +31,10 @@ from tessel.values import codec, errors, hooks, origin, threads
 from tessel.values._guard import Guard
 from tessel.values.residue import Settings
 
-#: Among the watched names: if any task may change a setting; before the dotted name of a library's
-#: function that one calls; and before that of an attribute that one assigns to.
-SETTINGS, SETTER, PLACE = "=settings", "=setter ", "=place "
+#: Among the watched names, for `ambient.data`: before the dotted name of a function that a task
+#: calls, and before that of an attribute that one assigns to.
+SETTER, PLACE = "=setter ", "=place "
+LIBRARY = "=library "  #: Before the name of an installed package that a task seems to change.
 _ADVICE = (
     "and tasks that run at once cannot share one stream. Pass each task a seed, and use"
     " numpy.random.default_rng(seed) in it"
@@ -55,12 +56,15 @@ class Guest:
         self._script_seeded: tuple[str, ...] = ()
         self._before: Snapshot = {}
         self._modules = 0
+        self._expected: list[str] = []  # Packages that some task seems to change.
+        self._imported: set[tuple[str, Any]] = set()  # Places that imports have changed since.
         self._streams: list[tuple[str, Any, bytes]] = []  # Generators put into libraries.
         self._taken: Taken | None = None
         self.carried, self.replayer = Carried(), Replayer()
         self._input = Bait()
         self._binding = Binding()
         exits.watch()
+        importing.listen(self._before_import)
         hooks.inspect_object = results.inspect
         self.after_imports()
 
@@ -83,9 +87,10 @@ class Guest:
             for name in contents.watched:
                 _watch(name)
             self._script_seeded, self._modules = contents.seeded, len(sys.modules)
-            self._before = state.EVERYTHING.capture() if SETTINGS in contents.watched else {}
+            self._before, self._imported = state.EVERYTHING.capture(), set()
             self._holds = state.make_guard()
             self.is_untouched = guard = Guard()
+            settings.keep(guard)
             guard.expect_same(self._holds, True)
             guard.expect_same(generators.untouched, True)
             guard.expect_empty(figures.managers)
@@ -94,13 +99,17 @@ class Guest:
             guard.expect_attribute(self, "_taken", None)
             self._input.lay(contents.has_input, guard)
             self._streams = [
-                (str(name), value, pickle.dumps(value))
-                for _, name, value in contents.patches
+                (places.describe(name) if owner is None else str(name), value, pickle.dumps(value))
+                for owner, name, held in contents.patches
+                for value in (held if owner is None else [held])
                 if type(value).__name__ in ("Random", "RandomState", "Generator")
             ]
             for _, stream, before in self._streams:
                 guard.expect_equal(functools.partial(pickle.dumps, stream), before)
             self.carried.unmark()
+            settings.begin_task()  # It gives new objects their dicts, which would pass for a draw.
+            self.replayer.mark()
+            self._expected = [n[len(LIBRARY) :] for n in contents.watched if n.startswith(LIBRARY)]
             self._binding.take(cores)
             if cores != self.cores or contents.threads != self._threads:
                 self._threads = contents.threads
@@ -127,8 +136,8 @@ class Guest:
         exits.end_task()
         if not self._holds():
             self.state = None
-            if self._before:
-                self._tell_leftovers()
+            _tell_settings(self._expected)
+            self._tell_leftovers()
 
     def after_outputs(self) -> None:
         """A task's outputs are stored, and may have been made from what it left open."""
@@ -150,13 +159,22 @@ class Guest:
         )
         if left := list(filter(patches.can_travel, left)):
             # A library also changes things as it is imported, or first used.
-            places = [
-                (table, ".".join(map(str, key)) if table == data.NAME else str(key))
-                for table, key, _ in left
-                if len(sys.modules) == self._modules
-                if before.get((table, key)) is not None
+            names = [
+                (table, places.describe(key) if table == data.NAME else str(key))
+                for table, key, value in left
+                if (table, key) not in self._imported
+                if before.get((table, key), ABSENT) is not (None if table == data.NAME else ABSENT)
+                if _matters(table, value, before.get((table, key)))
             ]
-            hooks.tell("leftovers", b"".join(codec.encode([left])), places)
+            hooks.tell("leftovers", b"".join(codec.encode([left])), names)
+
+    def _before_import(self) -> Callable[[], None]:
+        def changed() -> set[tuple[str, Any]]:
+            left = state.EVERYTHING.diff(self._before) if self.state else ()
+            return {(table, key) for table, key, _ in left}
+
+        own = changed()
+        return lambda: self._imported.update(changed() - own)
 
     def _check_generators(self) -> None:
         for name, stream, before in self._streams:
@@ -187,6 +205,33 @@ class Guest:
             elif generator.seeded:
                 generator.scramble()
             generator.mark()
+
+
+def _matters(table: str, value: Any, old: Any) -> bool:
+    """Short of these words, a change only decides what goes to standard error."""
+    if table == "warnings":
+        return [f for f in value if f[0] == "error"] != [f for f in old if f[0] == "error"]
+    return table != "errors" or "raise" in (value, old)
+
+
+def _tell_settings(expected: list[str]) -> None:
+    """Elsewhere only a plain value that has replaced another is surely no lazy start."""
+    if not (found := settings.current()):
+        return
+    wanted = packages.used_by(expected)
+    sure = [path for path, value in found if settings.was_there(path) and _is_option(value)]
+    left = [(p, value) for p, value in found if p in sure or p[0].partition(".")[0] in wanted]
+    lost = [path for path, value in left if not patches.can_travel((path, value))]
+    if stranded := list(filter(settings.was_there, lost)):
+        hooks.tell("settings", b"", list(map(places.describe, stranded)))
+    elif left := [each for each in left if each[0] not in lost]:
+        hooks.tell("settings", b"".join(codec.encode([left])), list(map(places.describe, sure)))
+        settings.put_back([path for path, _ in left])
+
+
+def _is_option(value: tuple[Any, ...]) -> bool:
+    is_other = not value or callable(value[0]) or type(value[0]) in (list, set)
+    return not is_other and purposes.is_plain(value)
 
 
 def _watch(name: str) -> None:

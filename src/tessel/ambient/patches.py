@@ -8,6 +8,7 @@ import sys
 import types
 from typing import Any
 
+from tessel.ambient.installed import places, settings
 from tessel.ambient.libraries import TABLES
 from tessel.ambient.tables import ABSENT
 from tessel.values import hooks
@@ -16,7 +17,7 @@ from tessel.values.modules import find_compiled, is_user_class, is_user_module
 from tessel.values.patches import displaced, replaced
 
 #: A library's module or class, the name of a table of `libraries`, or the module and name of a
-#: library's object; a key; and its value.
+#: library's object; a key; and its value. Or else None, and a `settings.Setting`.
 Patch = tuple[Any, Any, Any]
 
 _NEVER = ("sys", "tessel")
@@ -129,7 +130,14 @@ def assigned() -> list[Patch]:
     for (home, name), owner in _on_objects.items():
         if (value := getattr(owner, name, ABSENT)) is not ABSENT:
             found.append((home, name, value))
+    found += [(None, *setting) for setting in other_settings()]
     return [patch for patch in found if can_travel(patch)]
+
+
+def other_settings() -> list[settings.Setting]:
+    """Return those that a library's own code has changed."""
+    owners = ((places.find(path[:-1]), path, value) for path, value in settings.current())
+    return [(p, v) for owner, p, v in owners if not (follows(owner, p[-1]) or has_table(owner))]
 
 
 def stranded() -> list[tuple[Any, str]]:
@@ -156,6 +164,7 @@ def carries(symbol: str, address: int, size: int) -> bool:
 
 
 def undo() -> None:
+    settings.undo()
     while displaced:
         (owner, name), old = displaced.popitem()
         owner = _object_at(owner) if type(owner) is tuple else owner
@@ -169,7 +178,9 @@ def undo() -> None:
 
 def apply(patches: list[Patch]) -> None:
     for owner, name, value in patches:
-        if type(owner) is str:
+        if owner is None:
+            settings.apply(name, value)
+        elif type(owner) is str:
             displaced[owner, name] = TABLES.swap(owner, name, value)
         elif type(owner) is tuple:
             if (holder := _object_at(owner)) is not None:

@@ -74,7 +74,7 @@ class Waiter:
         )
         self.aliases.on_objects = judge.objects.note_call
         Entries(link, judge, output)
-        self.ambient = Follower(output, sites, Heir(link, judge, output), lambda: link.next_ticket)
+        self.ambient = Follower(output, sites, Heir(link, judge, output), link)
         self.submitter = Submitter(link, self, sites, files, output)
         replays = self.submitter.replays
         output.judge = Doubts(link, self.aliases, self.ambient, replays, failures, lock)
@@ -141,6 +141,7 @@ class Waiter:
         """
         failed: list[Report] = []
         unfinished: list[Future] = []
+        newest = max(map(get_version, futures), default=0) if self.ambient.leftovers.deferred else 0
         for start in range(0, len(futures), _FETCH_AT_ONCE):
             self._fetch_futures(batch := futures[start : start + _FETCH_AT_ONCE], failed)
             if search is None or len(futures) < _MANY or not search.finish_with(batch):
@@ -156,7 +157,7 @@ class Waiter:
                     for instance in trapped:
                         self.objects.touch(instance)
         self._output.catch_up()
-        self.ambient.check()
+        self.ambient.check(newest)
         self.aliases.after_sync()
         if failed:
             self._failures.raise_error(min(failed, key=_ticket))

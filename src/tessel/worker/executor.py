@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from tessel.ambient import compiled
 from tessel.ambient.guest import Guest
+from tessel.ambient.installed import settings
 from tessel.ambient.installed.replayer import GoneTooFar
 from tessel.intercept.variables import log as _touches
 from tessel.values import (
@@ -63,6 +64,7 @@ def prepare(job: Setup) -> None:
     setup.adopt(job)
     compiled.watch()
     properties.watch()
+    settings.watch()
 
 
 class Executor:
@@ -323,6 +325,8 @@ class Executor:
             finalizers.begin_task()
         if (replayer := self._guest.replayer).needs_tasks:
             replayer.before_task(program.names, [*program.values(), function, args, kwargs])
+        if settings.watched:
+            settings.begin_task()
         self._gauge.enter(measured=program.has_memory_limit)
         began, _touches.is_on = _clock(), True
         try:

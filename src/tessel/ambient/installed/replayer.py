@@ -8,6 +8,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import marshal
 import os
 import signal
 import sys
@@ -17,12 +18,12 @@ from types import FrameType
 from typing import Any
 
 from tessel.ambient import patches
-from tessel.ambient.installed import outside, packages, ways
+from tessel.ambient.installed import outside, packages, streams, ways
 from tessel.ambient.installed.steps import CALL, ENTER, EXIT, Step
 from tessel.ambient.installed.streams import Reading, Stream
 from tessel.ambient.installed.surveys import Survey, packages_among
 from tessel.ambient.libraries import TABLES
-from tessel.values import codec, errors
+from tessel.values import codec, errors, hooks
 
 _TEST_SECONDS = 60
 
@@ -39,6 +40,25 @@ class _Seeding:
     stream: Stream
     first: Reading = dataclasses.field(default_factory=dict)  #: After the last step.
     last: Reading = dataclasses.field(default_factory=dict)  #: Before the running task.
+    #: By address, for each word that a task has changed: the bytes that seeding sets.
+    masks: dict[int, int] = dataclasses.field(default_factory=dict)
+
+    def tell(self) -> None:
+        """A task has seeded it, and line by line the script would go on from there."""
+        now, first = self.stream.read(), self.first
+        moved = {key[0] for key in now.keys() & first if len(key) == 1 and now[key] != first[key]}
+
+        def seed_again() -> dict[int, int]:
+            self.again()
+            reading = self.stream.read()
+            return {address: reading[address,] for address in moved}
+
+        if moved - self.masks.keys():
+            for at, again in (_in_a_fork(seed_again) or {}).items():
+                self.masks[at] = streams.mask_of_seeding(first[at,], now[at,], again)
+        own = {address: mask for address in moved if (mask := self.masks.get(address))}
+        moves = streams.stretches(first, now, own) if moved <= self.masks.keys() else None
+        hooks.tell("seeded", self.step.package, self.step.data, moves)
 
 
 class Replayer:
@@ -51,7 +71,7 @@ class Replayer:
         self._failures: dict[int, str] = {}  # By position.
         self._seedings: dict[bytes, _Seeding] = {}
         self._drawn: _Seeding | None = None
-        self._has_seeded = False
+        self._seeded: _Seeding | None = None  # The first that the running task has made too.
 
     def is_behind(self, wanted: list[Step]) -> bool:
         """Say whether there are blocks to leave or steps to take."""
@@ -84,7 +104,7 @@ class Replayer:
             self._taken.append(step)
         changed = ((name, key) for name, key, _ in TABLES.diff(options) if name != "data")
         TABLES.apply([(*place, options[place]) for place in changed if place in options])
-        self._mark()
+        self.mark()
         self.needs_tasks = bool(self._failures or self._seedings)
 
     def _take(self, step: Step) -> None:
@@ -129,7 +149,7 @@ class Replayer:
                     f"{step.line} changes {step.package}, and fails when a worker does the same"
                     f" ({problem}). Make that change inside the task"
                 )
-        self._drawn, self._has_seeded = None, False
+        self._drawn = self._seeded = None
         names = (getattr(each.function, "__name__", "") for each in self._seedings.values())
         if any(name.encode() in code for name in names):
             sys.setprofile(self._await_seeding)
@@ -141,13 +161,13 @@ class Replayer:
             for each in self._seedings.values():
                 if called == getattr(each.function, "__code__", each.function):
                     sys.setprofile(None)
-                    self._has_seeded, self._drawn = True, self._moved()
+                    self._seeded, self._drawn = each, self._moved()
                     return
 
     def after_task(self) -> None:
         if sys.getprofile() == self._await_seeding:
             sys.setprofile(None)
-        if (drawn := self._drawn if self._has_seeded else self._moved()) is not None:
+        if (drawn := self._drawn if self._seeded else self._moved()) is not None:
             test = functools.partial(drawn.stream.is_reset_by, drawn.again, drawn.last, drawn.first)
             if _in_a_fork(test):
                 errors.misuse(
@@ -155,10 +175,13 @@ class Replayer:
                     f" {drawn.step.line} has seeded, and tasks that run at once cannot share one"
                     " stream. Pass each task a seed, and seed the generator in it"
                 )
-        if drawn or self._has_seeded:
-            self._mark()
+        for each in self._seedings.values() if self._seeded else ():
+            if each.step.seeds and (each is self._seeded or each.stream.moved()):
+                each.tell()
+        if drawn or self._seeded:
+            self.mark()
 
-    def _mark(self) -> None:
+    def mark(self) -> None:
         for seeding in self._seedings.values():
             seeding.stream.mark()
             seeding.last = seeding.stream.read()
@@ -167,8 +190,9 @@ class Replayer:
         return next((each for each in self._seedings.values() if each.stream.moved()), None)
 
 
-def _in_a_fork(test: Callable[[], bool]) -> bool:
-    """Return what a test gives, and keep what it changes or prints from this process."""
+def _in_a_fork(test: Callable[[], Any]) -> Any:
+    """Return what a test gives, or None, and keep what it changes or prints from this process."""
+    reading, writing = os.pipe()
     with warnings.catch_warnings(action="ignore"):  # About other threads.
         child = os.fork()
     if not child:
@@ -177,8 +201,12 @@ def _in_a_fork(test: Callable[[], bool]) -> bool:
             signal.alarm(_TEST_SECONDS)  # One of those may have held a lock.
             for descriptor in 1, 2:
                 os.dup2(os.open(os.devnull, os.O_WRONLY), descriptor)
-            with outside.forbidden():
-                os._exit(test())
+            with outside.forbidden(), open(writing, "wb") as pipe:
+                pipe.write(marshal.dumps(test()))
         finally:
             os._exit(0)
-    return os.waitpid(child, 0)[1] != 0
+    os.close(writing)
+    with open(reading, "rb") as answers:
+        answer = answers.read()
+    os.waitpid(child, 0)
+    return marshal.loads(answer) if answer else None

@@ -49,9 +49,13 @@ class Survey:
         self._others = self._look_at_others()
         self._marks = _survey.marks(self.objects)
         self._specific = _thread_specific()
-        roots = self._variables() + pack([self._specific.buffer_info()]) + _insides(self.objects)
+        roots = (
+            variables_of(self._packages)
+            + pack([self._specific.buffer_info()])
+            + _insides(self.objects)
+        )
         self._first_block = len(roots) // 16
-        self._spans = _survey.follow(roots, _heap_start(), _DEPTH, _MOST_WORDS)
+        self._spans = with_blocks(roots)
         self._memory = _survey.copy(self._spans)
 
     def _walk(self, wanted: Collection[str], more: Iterable[Any]) -> None:
@@ -90,19 +94,10 @@ class Survey:
         """A new module or thread-local may hold anything, and a processor has modes."""
         return (
             len(sys.modules),
-            len(self._variables()),
+            len(variables_of(self._packages)),
             _thread_specific(),
             not _SMALLEST_FLOAT * 1.0,
         )
-
-    def _variables(self) -> bytes:
-        found = (spans for path, spans in _survey.libraries() if self._has_library(path))
-        spans = (span for each in found for span in unpack(each) if span[1] <= _MOST_VARIABLES)
-        return pack(spans)
-
-    def _has_library(self, path: bytes) -> bool:
-        package = _package_of_library(path)
-        return package == "" or package in self._packages
 
     def _places(self, words: Sequence[int]) -> dict[tuple[Span, int], list[int]]:
         """Return the offsets of these words, by their span and their page of it."""
@@ -115,6 +110,17 @@ class Survey:
             if at < self._first_block or not _survey.has_gone(*spans[at]):
                 found.setdefault((spans[at], offset // _PAGE_WORDS), []).append(offset)
         return found
+
+
+def variables_of(wanted: Collection[str]) -> bytes:
+    found = (
+        spans for path, spans in _survey.libraries() if _package_of_library(path) in ("", *wanted)
+    )
+    return pack(span for each in found for span in unpack(each) if span[1] <= _MOST_VARIABLES)
+
+
+def with_blocks(spans: bytes, depth: int = _DEPTH) -> bytes:
+    return _survey.follow(spans, _heap_start(), depth, _MOST_WORDS)
 
 
 @functools.cache
@@ -154,7 +160,7 @@ def packages_among(values: list[Any]) -> set[str]:
 
 
 def blocks_of(objects: list[Any]) -> bytes:
-    return _survey.follow(_insides(objects), _heap_start(), _DEPTH, _MOST_WORDS)
+    return with_blocks(_insides(objects))
 
 
 def all_memory(objects: list[Any], more: Iterable[Span], but: Collection[str]) -> bytes:

@@ -3,17 +3,18 @@
 import atexit
 import functools
 import traceback
-from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient import signals
 from tessel.ambient.generators import GENERATORS, untouched
 from tessel.script.ambient.figures import Figures, Numbering, Submit
 from tessel.script.ambient.fills import Fills
-from tessel.script.ambient.foresight import foresee, is_any_setter_in
+from tessel.script.ambient.foresight import foresee
 from tessel.script.ambient.homebound import Homebound
+from tessel.script.ambient.installed import draws
 from tessel.script.ambient.leftovers import Leftovers
 from tessel.script.ambient.uses import Uses
+from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
 from tessel.script.printing.logs import Logs
 from tessel.script.printing.output import Output
@@ -23,14 +24,12 @@ from tessel.values import codec
 
 
 class Follower:
-    def __init__(
-        self, output: Output, sites: Sites, heir: Heir, next_ticket: Callable[[], int]
-    ) -> None:
+    def __init__(self, output: Output, sites: Sites, heir: Heir, link: Link) -> None:
         self._output, self._sites, self._heir = output, sites, heir
-        self._numbering = Numbering(output, Figures(output), next_ticket)
+        self._numbering = Numbering(output, Figures(output), lambda: link.next_ticket)
         Fills(output, heir.objects)
         Logs(output)
-        self._leftovers = Leftovers(output)
+        self.leftovers = Leftovers(link, output, sites)
         self._exit_handlers: list[bytes] = []
         output.notices["at exit"] = self._exit_handlers.append
         uses = Uses(output)
@@ -39,14 +38,9 @@ class Follower:
     def meet(self, site: Site, function: Any, shape: Shape) -> Homebound:
         """Prepare for a site's calls of a function. Return what to ask before each."""
         sight = foresee(function, site.file, site.line)
-        if sight.changes or is_any_setter_in(site.file):
-            self._leftovers.expect(site, sight.changes)
-        if sight.changes:
-            site.after_call = functools.partial(self._leftovers.after_call, site, function)
         if sight.seeds:
             self._output.watch_prints()
-        if sight.times:
-            signals.expect_timers()
+        signals.expect(sight.called)
         if sight.exits:  # Ahead of the handlers that the script has registered so far.
             atexit.register(self._exit_in_turn)
         paths = (use for use in shape.paths if use.mode not in (Mode.READ_FILE, Mode.READ_DIR))
@@ -57,6 +51,7 @@ class Follower:
     def way(self, submit: Submit, site: Site) -> Submit:
         """Return the function that submits a site's calls with the state that they go on from."""
         sight = foresee(site.function, site.file, site.line)
+        submit = self.leftovers.way(submit, site, sight)
         return self._numbering.way(submit, site, sight.words, sight.counts_figures)
 
     def run_exit_handlers(self) -> None:
@@ -83,17 +78,23 @@ class Follower:
 
     def before_print(self) -> None:
         """Put the script's draws before what it prints of them."""
+        if draws.stale:
+            draws.look()
+            self.check()
         if not untouched():
             self._output.before_call()
             self.look()
 
-    def check(self) -> None:
-        """Raise if the script and its tasks have parted ways."""
+    def check(self, newest: int = 0) -> None:
+        """Raise if the script and its tasks have parted ways. It has synced up to `newest`."""
         self._heir.after_sync()
+        if self.leftovers.deferred or draws.stale:
+            self.leftovers.after_sync(newest)
         if self._output.objection is not None:
             with self._output.lock:  # A task's later events may withdraw an objection.
                 objection = self._output.objection
             if objection is not None:
                 error, site = objection[0], self._sites.by_number[objection[1]]
                 error.__notes__ = [f"The task {site.name} was called here:\n{site}"]
+                self.leftovers.keep_notes()
                 raise error

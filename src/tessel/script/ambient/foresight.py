@@ -12,6 +12,7 @@ import sys
 from typing import Any, NamedTuple
 
 from tessel.ambient import data, guest, libraries
+from tessel.ambient.installed import packages, purposes, setters
 from tessel.script.ambient.figures import reads_figure_numbers
 from tessel.script.ambient.names import Text, last, parameters, text_with
 from tessel.script.gating import sources, syntax
@@ -19,9 +20,10 @@ from tessel.script.gating import sources, syntax
 #: These change the tables that are known by name.
 _KNOWN = re.compile(
     r"\.(set_(printoptions|options?|theme|style|context|palette|cmap)|reset_option|rc|rcdefaults"
-    r"|set(context|bufsize|rlimit|recursionlimit)|umask|style\.use|rcParams\.update)$"
+    r"|set(context|bufsize|locale|rlimit|recursionlimit)|umask|style\.use|rcParams\.update)$"
     r"|^seaborn\.set$"
 )
+_SEEDS = re.compile("seed|srand", re.IGNORECASE)
 _OWNERS = re.compile(r"(rcParams|options\.display|options\.mode|getcontext\(\))$")
 #: Short of these words, they only decide what goes to standard error.
 _IF_FATAL = {
@@ -40,9 +42,11 @@ _TELLING = {ast.Name, ast.Attribute, ast.Constant, ast.Call, ast.Expr, ast.Assig
 
 
 class Change(NamedTuple):
-    watch: str  #: What workers must look at to see it.
+    watch: str  #: What workers must look at to see it, if they do not always.
     varies: bool  #: Whether it may set another value each time.
     is_sure: bool = True  #: False if the function may well have another purpose.
+    #: Its library, if each call makes the change before it uses that, and no other code names it.
+    own: str = ""
 
 
 class Sight(NamedTuple):
@@ -53,7 +57,9 @@ class Sight(NamedTuple):
     only_sets_up: bool  #: Whether it also calls little but setters.
     exits: bool  #: Whether it may register an exit handler.
     seeds: bool  #: Whether it may seed a global generator.
-    times: bool  #: Whether it may set a timer, and leaves its signal to the script's handler.
+    #: The installed libraries' functions that it seeds with, and whether it always does.
+    seeders: dict[str, bool]
+    called: set[str]  #: The dotted names of all that it calls.
     starts_log: bool  #: Whether it may empty a log that all its calls share, and leave it open.
     sets_variables: bool  #: Whether it may set one in `os.environ`.
     counts_figures: bool  #: Whether it may look at the numbers of pyplot's figures.
@@ -66,11 +72,6 @@ def foresee(function: Any, file: str, line: int) -> Sight:
         text = text_with(code.co_filename if code else file, file)
         loaded = tuple(name.partition(".")[0] in sys.modules for name in text.imports.values())
         return _foresee(text, code, _handed(text, file, line), loaded)
-
-
-def is_any_setter_in(file: str) -> bool:
-    """Say whether any of the user's functions changes a setting, whoever may call it."""
-    return _is_any_setter_in(text_with(file))
 
 
 def words_in(file: str) -> list[set[str]]:
@@ -94,17 +95,19 @@ def _handed(text: Text, file: str, line: int) -> tuple[ast.AST, ...]:
 def _foresee(text: Text, code: Any, handed: tuple[ast.AST, ...], loaded: object) -> Sight:
     """`loaded` says which libraries are, since their functions are looked at."""
     own, roots = sources.definition_of(code) if code else None, list(handed)
-    walked = [
-        pair for pair in text.walk([own, *roots] if own else roots) if type(pair[0]) in _TELLING
-    ]
+    walked = list(text.walk([own, *roots] if own else roots))
+    branches = (node for node, _ in walked if isinstance(node, ast.If | ast.IfExp | ast.Match))
+    optional = {node for node, _ in text.walk([*branches])}
+    entered = {node.context_expr for node, _ in walked if type(node) is ast.withitem}
+    walked = [(n, is_scoped or n in entered) for n, is_scoped in walked if type(n) in _TELLING]
     nodes = [node for node, _ in walked]
     calls = [node for node in nodes if isinstance(node, ast.Call)]
     gives_nothing = own is not None and _gives_nothing(own)
-    changes = _changes(text, walked, gives_nothing)
+    changes = _changes(text, walked, optional, gives_nothing)
     names = set(map(text.called, calls))
-    setters = set(filter(_is_setter, names))
-    others = names - setters - _LIGHT_BUILTINS - {f".{name}" for name in text.functions}
-    sets = gives_nothing and bool(changes or setters or any(_sets_variable(text, n) for n in nodes))
+    setting = set(filter(_is_setter, names))
+    others = names - setting - _LIGHT_BUILTINS - {f".{name}" for name in text.functions}
+    sets = gives_nothing and bool(changes or setting or any(_sets_variable(text, n) for n in nodes))
     given = text.words([call.func for call in calls if call.args or call.keywords])
     return Sight(
         changes,
@@ -114,47 +117,56 @@ def _foresee(text: Text, code: Any, handed: tuple[ast.AST, ...], loaded: object)
         sets and all(map(_LIGHT.fullmatch, others)),
         "atexit.register" in names,
         any(name.endswith("random.seed") for name in names),
-        "signal.signal" not in names and not names.isdisjoint(("signal.alarm", "signal.setitimer")),
+        _seeders(text, calls, optional),
+        names,
         ".removeHandler" not in names and any(_empties_log(text, call) for call in calls),
         any(_sets_variable(text, node) for node in nodes),
         reads_figure_numbers(text, nodes),
     )
 
 
-def _changes(text: Text, walked: list[tuple[ast.AST, bool]], gives_nothing: bool) -> list[Change]:
+def _changes(
+    text: Text, walked: list[tuple[ast.AST, bool]], optional: set[ast.AST], gives_nothing: bool
+) -> list[Change]:
     own = {node for node, _ in walked}
     called = {node.func for node in own if isinstance(node, ast.Call)}
+    whole: dict[Any, Any] = {n.value: n for n in own if isinstance(n, ast.Expr | ast.Assign)}
     changes: list[Change] = []
+    used: set[str] = set()  # Packages that it has called so far, other than to set them up.
     is_known = functools.cache(lambda name: text.is_librarys(name) and _KNOWN.search(name))
     for node in (n for n, is_scoped in walked if not is_scoped and type(n) is not ast.Constant):
         if type(node) is ast.Name or type(node) is ast.Attribute:
             if node not in called and is_known(text.name(node)):
-                changes.append(Change(guest.SETTINGS, True))
-        elif watch := _watch_for(text, node, gives_nothing):
+                changes.append(Change("", True))
+        elif (watch := _watch_for(text, node, whole.get(node), gives_nothing)) is None:
+            used.add(text.called(node).partition(".")[0])
+        else:
             package = watch.partition(" ")[2].partition(".")[0]
             others = (each for each in text.nodes if type(each) is ast.Name and each not in own)
-            packages = (text.name(each).partition(".")[0] for each in others)
-            # If no other code names the library, each call has set it for itself.
-            if not package or package in packages:
-                is_sure = gives_nothing or not watch.startswith(guest.SETTER)
-                changes.append(Change(watch, _varies(text, node), is_sure))
+            is_shared = package in (text.name(each).partition(".")[0] for each in others)
+            is_sure = gives_nothing or not watch.startswith(guest.SETTER)
+            is_first = package not in used and node not in optional
+            if packages.is_surveyed(package):
+                is_statement = type(node) is ast.Assign or type(whole.get(node)) is ast.Expr
+                watch = guest.LIBRARY + package
+                is_sure, is_first = is_sure and is_statement, is_first and is_statement
+            is_own = is_first and not is_shared
+            changes.append(Change(watch, _varies(text, node), is_sure, package * is_own))
     return changes
 
 
-def _watch_for(text: Text, node: ast.AST, gives_nothing: bool) -> str | None:
-    """Return what workers must watch, if this may change a setting."""
+def _watch_for(text: Text, node: ast.AST, statement: Any, gives_nothing: bool) -> str | None:
+    """Return None, unless this may change a setting. It may be a statement's whole value."""
     match node:
         case ast.Call() if word := _IF_FATAL.get(text.called(node)):
-            return guest.SETTINGS if word in ast.unparse(node) else None
+            return "" if word in ast.unparse(node) else None
         case ast.Call() if _KNOWN.search(text.called(node)):
-            return guest.SETTINGS
-        case ast.Expr(ast.Call(function)) | ast.Assign(_, ast.Call(function)) if text.is_librarys(
-            name := text.name(function)
-        ) and _may_set(name, gives_nothing):
-            return guest.SETTER + name
+            return ""
+        case ast.Call(function) if text.is_librarys(name := text.name(function)):
+            return guest.SETTER + name if _may_set(name, statement, gives_nothing) else None
         case ast.Assign([ast.Attribute(owner) | ast.Subscript(owner) as target, *_]):
             if _OWNERS.search(ast.unparse(owner)):
-                return guest.SETTINGS
+                return ""
             name = text.name(target if isinstance(target, ast.Attribute) else owner)
             file = getattr(sys.modules.get(name.partition(".")[0]), "__file__", None) or ""
             if text.is_librarys(name) and not (data.OWN.match(name) or file.endswith(".so")):
@@ -162,19 +174,43 @@ def _watch_for(text: Text, node: ast.AST, gives_nothing: bool) -> str | None:
     return None
 
 
-def _may_set(name: str, gives_nothing: bool) -> bool:
-    is_named = bool(data.SETTER.fullmatch(last(name)))
-    if (
-        data.OWN.match(name)
-        or _KNOWN.search(name)
-        or name in _IF_FATAL
-        or not (is_named or gives_nothing)
-    ):
+def _may_set(name: str, statement: Any, gives_nothing: bool) -> bool:
+    is_whole = statement is not None
+    is_dropped = type(statement) is ast.Expr and len(syntax.children(statement.value)) == 2
+    if data.OWN.match(name) or _SEEDS.search(last(name)):
         return False
-    if (function := data.find(name)[1]) is None:  # The task imports it.
-        return is_named
+    is_named, function = bool(data.SETTER.fullmatch(last(name))), data.find(name)[1]
+    if function is None:  # The task imports it.
+        return is_named and is_whole
     words = getattr(getattr(function, "__code__", None), "co_names", ())
-    return data.notice(function) or any(w == "rcParams" or _KNOWN.search(f".{w}") for w in words)
+    names_option = any(_KNOWN.search(f".{w}") or (w == "rcParams" and is_named) for w in words)
+    if packages.of(function):
+        return names_option or (is_dropped and setters.is_tapped(function)) or _stores(function)
+    return is_whole and (is_named or gives_nothing) and (data.notice(function) or names_option)
+
+
+def _stores(function: Any, depth: int = 2) -> bool:
+    """Say whether an installed function, or a helper beside it, seems to store a setting."""
+    function = function.__init__ if inspect.isclass(function) else function
+    function = inspect.unwrap(getattr(function, "__func__", function))
+    if not (inspect.isfunction(function) and packages.of(function)):
+        return False
+    words, names = function.__code__.co_names, function.__globals__
+    if not setters.paired.isdisjoint(words) or purposes.may_store_global(function):
+        return True
+    helpers = (names[word] for word in words if inspect.isfunction(names.get(word)))
+    return bool(data.SETTER.fullmatch(function.__name__) and depth == 2) or (
+        depth > 1 and any(_stores(each, depth - 1) for each in helpers)
+    )
+
+
+def _seeders(text: Text, calls: list[ast.Call], optional: set[ast.AST]) -> dict[str, bool]:
+    found = ((text.called(call), call) for call in calls if len([*call.args, *call.keywords]) == 1)
+    return {
+        name: call not in optional
+        for name, call in found
+        if _SEEDS.search(last(name)) and text.is_librarys(name) and packages.of(data.find(name)[1])
+    }
 
 
 def _empties_log(text: Text, call: ast.Call) -> bool:
@@ -219,14 +255,6 @@ def _gives_nothing(function: ast.FunctionDef) -> bool:
         result is None or isinstance(result, ast.Constant) or getattr(result, "id", "") in given
         for result in results
     )
-
-
-@functools.lru_cache(maxsize=1)
-def _is_any_setter_in(text: Text) -> bool:
-    if not any(map(_KNOWN.search, text.callees)):
-        return False
-    nodes = text.walk([each for named in text.functions.values() for each in named])
-    return any(not is_scoped and _KNOWN.search(text.called(node)) for node, is_scoped in nodes)
 
 
 @functools.lru_cache(maxsize=1)

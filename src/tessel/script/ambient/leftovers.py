@@ -1,72 +1,206 @@
 """Tasks that change a setting, which line by line stays changed after them.
 
-A library reads its settings unseen, so no later use can be told. A call that may change one waits
-instead, and the script takes on what it left. Calls stop waiting once one has shown that they have
-nothing left to change, from the state that the script is in.
+A worker sees each such change, and undoes it. A library reads its settings unseen, so the script
+must have taken the change on before it goes further. A call that may make one therefore waits,
+until one has shown that there is nothing left to change, from the state that the script is in.
+
+Calls that set a library up for themselves alone, or seed it, are *deferred*: the script takes on
+what the last one left, when it syncs that or comes to need it. If any other call changes a setting,
+the job stops, and its next run waits for that task.
 """
 
+import functools
+import sys
+from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient import data, state
-from tessel.ambient.guest import SETTINGS
-from tessel.script.ambient.foresight import Change
+from tessel.ambient.installed import packages, settings
+from tessel.script.ambient.figures import Submit
+from tessel.script.ambient.foresight import Change, Sight
+from tessel.script.ambient.installed import draws, history
+from tessel.script.ambient.installed.hooks import for_statement
+from tessel.script.link import Link
 from tessel.script.printing.output import Output
-from tessel.script.sites import Site
+from tessel.script.residue.judge import home_note
+from tessel.script.sites import Site, Sites
 from tessel.values import codec, hooks
 from tessel.values.errors import TaskMisuse
 
 _FIX = "Make the change in the script, or in a `with` block in the task"
-_OPTIONS = ("printing", "context", "pandas", "xarray", "matplotlib", "zarr")
+_TABLES = (
+    *("printing", "context", "decimal", "errors", "warnings", "locale", "rounding"),
+    *("pandas", "xarray", "matplotlib", "zarr", data.NAME),
+)
 
 
 class Leftovers:
-    def __init__(self, output: Output) -> None:
-        self._output = output
+    def __init__(self, link: Link, output: Output, sites: Sites) -> None:
+        self._link, self._output, self._sites = link, output, sites
         self._foreseen: dict[int, list[Change]] = {}  # By site.
-        self._waited: int | None = None
-        self._left: list[bytes] = []
+        self._waited = sys.maxsize  # From this ticket on.
+        self._ticket, self._is_quiet = 0, False  # Of the latest call that may leave something.
+        self._left: list[Callable[[], object]] = []
         self._quiet: set[tuple[object, int]] = set()  # Changes, with digests of states.
         self._restless: set[object] = set()  # Changes that depend on a task's arguments.
-        output.notices["leftovers"] = self._hear
+        self._own: dict[int, set[str]] = {}  # By site, the packages for which it is deferred.
+        self.deferred = range(0)  #: The versions of the last such call, until it is taken on.
+        self._sets_up: Site | None = None  # Its site, unless such calls have only seeded.
+        self._notes: dict[str, bytes] = {}
+        output.notices["leftovers"] = self._hear_of_tables
+        output.notices["settings"] = self._hear_of_settings
+        output.notices["seeded"] = self._hear_of_seeding
+        draws.catch_up, draws.refuse, draws.before_call = self.catch_up, self._refuse, None
 
-    def expect(self, site: Site, changes: list[Change]) -> None:
-        self._foreseen[site.number] = changes
-        if not state.watched.issuperset(wanted := {SETTINGS, *(each.watch for each in changes)}):
+    def way(self, submit: Submit, site: Site, sight: Sight) -> Submit:
+        """Return the function that submits a site's calls."""
+        must_wait = self._link.has_earlier_note(_wait_note(site))
+        if not (sight.changes or sight.seeders or must_wait):
+            return submit
+        self._foreseen[site.number] = changes = sight.changes
+        if not state.watched.issuperset(wanted := {each.watch for each in changes} - {""}):
             state.watched.update(wanted)
             hooks.state_changed()
+        seeded = {_expect_seeding(site, *each) for each in sight.seeders.items()}
+        self._own[site.number] = seeded | {each.own for each in changes} - {""}
+        if seeded:
+            self._output.watch_prints()
+        key = getattr(site.function, "__code__", site), *changes
+        self._restless.update([key] * must_wait)
+        site.after_call = functools.partial(self._after_call, site, key, seeded)
 
-    def after_call(self, site: Site, function: object) -> None:
+        def submit_and_note(args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[int, Any, bool]:
+            self._is_quiet = (key, state.current().digest) in self._quiet
+            is_deferred = key not in self._restless and all(each.own for each in changes)
+            self._ticket = self._link.next_ticket  # A quick task may settle before this returns.
+            self._waited = sys.maxsize if self._is_quiet or is_deferred else self._ticket
+            try:
+                return submit(args, kwargs)
+            except BaseException:
+                self._waited = sys.maxsize
+                raise
+
+        return submit_and_note
+
+    def catch_up(self) -> None:
+        """Take on what deferred calls have left."""
+        if (self.deferred or draws.stale) and not self._output.is_replaying():
+            self._output.drain()
+            self._take_on()
+
+    def after_sync(self, newest: int) -> None:
+        """`newest` is the last of the versions that the script has got, if it is known."""
+        is_due = newest in self.deferred or self._link.settled >= self._link.next_ticket
+        own = self._own[self._sets_up.number] if self._sets_up else ()
+        if is_due and all(map(sys.modules.__contains__, own)):
+            self.catch_up()
+        draws.look()
+
+    def keep_notes(self) -> None:
+        """An objection is about to be raised."""
+        while self._notes:
+            self._link.note(*self._notes.popitem())
+
+    def _after_call(self, site: Site, key: object, seeded: set[str]) -> None:
         changes = self._foreseen[site.number]
-        key = getattr(function, "__code__", site), *changes
-        if (key, state.current().digest) in self._quiet:
+        for package in seeded:
+            draws.after_call(package, site.number)
+        if self._waited != self._ticket:
+            if seeded or not self._is_quiet:
+                self.deferred = range(self._ticket, self._link.next_ticket)
+                draws.before_call = self._before_call
+            self._sets_up = site if changes and not self._is_quiet else self._sets_up
             return
-        self._waited = site.number
         try:
             self._output.drain()
         finally:
-            self._waited = None
+            self._waited = sys.maxsize
         # Of several changes, the last may put back what was there.
         is_sure = self._left or (len(changes) == 1 and changes[0].is_sure)
         if is_sure and any(each.varies for each in changes):
             self._restless.add(key)
         if self._left or key in self._restless:
             site.advise_if_repeated(f"calls of {site.name} wait, as they change a setting. {_FIX}.")
-        while self._left:
-            state.EVERYTHING.apply(codec.decode(self._left.pop(0))[0])
-            hooks.state_changed()
+        self._take_on()
         if key not in self._restless:
             self._quiet.add((key, state.current().digest))
 
-    def _hear(self, encoded: bytes, places: Any = ()) -> None:
+    def _before_call(self, site: Site) -> None:
+        draws.learn()
+        draws.look()
+        if (last := self._sets_up) is not None and last.function is not site.function:
+            self.catch_up()
+            last.advise_if_repeated(f"calls wait for {last.name}, which changes a setting. {_FIX}.")
+            changes = self._foreseen[last.number]
+            if not any(each.varies for each in changes):
+                key = getattr(last.function, "__code__", last), *changes
+                self._quiet.add((key, state.current().digest))
+
+    def _take_on(self) -> None:
+        self.deferred, self._sets_up = range(0), None
+        draws.take_on(self._left)
+
+    def _hear_of_tables(self, encoded: bytes, places: Any = ()) -> None:
         """`places` has the table and name of each change, but for a library's lazy start."""
-        if (site := self._output.site) == self._waited:
-            self._left.append(encoded)
-            return
-        watched = {each.watch for each in self._foreseen.get(site, ())}
-        tables = [
-            *_OPTIONS,
-            *("errors", data.NAME) * bool(watched),
-        ]
-        if names := [f"{name} ({table})" for table, name in places if table in tables]:
-            problem = f"a task leaves the setting {names[0]} changed, on only some calls. {_FIX}"
-            self._output.object_to(TaskMisuse(problem), site)
+
+        def take_on() -> None:
+            state.EVERYTHING.apply(codec.decode(encoded)[0])
+            hooks.state_changed()
+
+        names = [n if t == data.NAME else f"{n} ({t})" for t, n in places if t in _TABLES]
+        self._hear(take_on, names)
+
+    def _hear_of_settings(self, encoded: bytes, names: list[str]) -> None:
+        """Nothing is encoded if the first of them cannot travel."""
+        site = self._sites.by_number[self._output.site]
+        if encoded:
+            self._hear(lambda: settings.take_on(codec.decode(encoded)[0]), names)
+        elif self._others(names):
+            self._notes[home_note(site)] = names[0].partition(".")[0].encode()
+            problem = (
+                f"a task leaves {names[0]} changed, to a value that cannot be sent. {_FIX}. Or run"
+                " the same command again, and that task will run in the script"
+            )
+            self._output.object_to(TaskMisuse(problem), site.number)
+
+    def _hear(self, take_on: Callable[[], None], names: list[str]) -> None:
+        others = self._others(names)
+        if self._output.ticket >= self._waited or (self._own.get(self._output.site) and not others):
+            self._left.append(take_on)
+        elif others:
+            self._refuse(
+                f"a task leaves the setting {others[0]} changed. {_FIX}", self._output.site
+            )
+
+    def _others(self, names: list[str]) -> list[str]:
+        own = packages.used_by(self._own.get(self._output.site, ()))
+        return [name for name in names if name.partition(".")[0] not in own]
+
+    def _hear_of_seeding(self, package: str, step: bytes, moves: Any) -> None:
+        draws.hear(step, moves)
+        if package not in self._own.get(site := self._output.site, ()):
+            if self._output.ticket < self._waited:
+                problem = f"a task seeds a generator of {package} by a name that hides that"
+                self._refuse(f"{problem}. Call the library's function by its own name", site)
+            draws.after_call(package, site)
+
+    def _refuse(self, problem: str, site: int) -> None:
+        self._notes[_wait_note(self._sites.by_number[site])] = b"1"
+        again = "Or run the same command again, and that task's calls will wait"
+        self._output.object_to(TaskMisuse(f"{problem}. {again}"), site)
+
+
+def _wait_note(site: Site) -> str:
+    return f"leftovers.wait {site.name}"
+
+
+def _expect_seeding(site: Site, name: str, is_certain: bool) -> str:
+    """Return the package. If the script has seeded it, the first call runs there in any case."""
+    package, known = packages.of(function := data.find(name)[1]), [*history.seeded.values()]
+    if not any(each.package == package for each in known):
+        draws.find_generator(for_statement(function, None, f"{site.file}:{site.line}"))
+    found = (each for each in history.seeded.values() if each.package == package)
+    draws.seed_first.setdefault(site.number, []).extend(
+        e for e in found if e.is_probe and is_certain
+    )
+    return package

@@ -3,6 +3,7 @@
 from tessel.ambient import compiled, generators, limits, media, signals, variables  # noqa: F401  (They watch.)
 from tessel.intercept import variables as touches
 from tessel.script.ambient import recordings
+from tessel.script.ambient.installed import watching
 from tessel.script.printing.output import Output
 from tessel.values import properties
 
@@ -12,4 +13,5 @@ def watch(output: Output) -> None:
     variables.follow()
     touches.log.is_on = True
     properties.watch()
+    watching.watch_settings()
     recordings.watch(output)

@@ -4,12 +4,14 @@
     old = library.set_x(a)      old = for_effect(library.set_x, library)(a)
     with library.f(a):          with entering(for_block(library.f, library)(a)):
     library.f().x = a           assigning(for_value(library.f, library)(), library).x = a
+    x = library.f(a)            x = for_use(library.f, library)(a)
     @library.f(a)               @decorating(for_decorator(library.f, library)(a)), in `notices`
 
 This only says where to look. What a statement did is observed.
 """
 
 import ast
+import sys
 from collections.abc import Collection, Iterator
 
 from tessel.ambient import data
@@ -17,6 +19,7 @@ from tessel.script.gating.syntax import Placeholder, calling, nodes_of, placed
 
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
 _BY_NAME = {"__enter__": "entering", "__exit__": "leaving"}
+_NOT_INSTALLED = {*sys.stdlib_module_names, "np", "numpy", "tessel", "sync", "task"}
 _aliases_so_far: set[str] = set()
 
 
@@ -41,6 +44,7 @@ class Places:
         for node in nodes:
             for decorator in getattr(node, "decorator_list", ()):
                 self._note(decorator, "for_decorator")
+        self._find_uses(nodes)
 
     def is_for_effect(self, call: ast.Call) -> bool:
         return self._calls.get(call, ("",))[0] in ("for_effect", "for_statement")
@@ -133,6 +137,12 @@ class Places:
                     has_attribute = any(isinstance(part, ast.Attribute) for part in chain(node))
                     if has_attribute and not self._root(node) and _first_name(node) in names:
                         self._targets.append((node, "assigning_passed", _first_name(node)))
+
+    def _find_uses(self, nodes: list[ast.AST]) -> None:
+        for call in (node for node in nodes if isinstance(node, ast.Call) and not _gets(node)):
+            root, is_one_line = _first_name(call), call.func.end_lineno == call.lineno
+            if root in self._imported and root not in _NOT_INSTALLED and is_one_line:
+                self._calls.setdefault(call, ("for_use", root))
 
     def _note(self, node: ast.expr, hook: str) -> None:
         """A later hook takes the place of an earlier one, but for that of a mere value."""

@@ -1,9 +1,11 @@
 """What the user's code did to libraries before Tessel was there to see it, read from its text."""
 
 import ast
+import contextlib
 import inspect
+import itertools
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from tessel.ambient import compiled, data, patches
@@ -14,37 +16,62 @@ from tessel.script.gating.notices import changed_table
 
 
 def catch_up(script: ast.Module, next_line: int) -> None:
-    modules = loader.users_modules()
-    for module in sorted(modules, key=lambda module: module.__name__ == "__main__"):
-        if loader.is_gated(module):
-            continue
-        if module is sys.modules["__main__"]:
-            nodes = [node for node in _run_at_import(script) if node.lineno < next_line]
-            body = [statement for statement in script.body if statement.lineno < next_line]
-        else:
-            body = (tree := sources.tree_of(str(module.__file__))).body
-            nodes = list(_run_at_import(tree))
-        for node in nodes:
-            if isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store):
-                patches.note(early.find(node.value, vars(module)), node.attr, is_done=True)
-            elif table := changed_table(node):
-                patches.note_contents(early.find(table.value, vars(module)), table.attr)
-            elif isinstance(node, ast.Call):
-                data.notice(function := early.find(node.func, vars(module)), is_done=True)
-                compiled.note_call(getattr(node.func, "attr", "") or getattr(node.func, "id", ""))
-                if node.args or node.keywords:
-                    _note_if_seeding(function)
-        early.catch_up(body, vars(module), str(module.__file__), is_sure=True)
-        names = vars(module)  # It may have imported `seed` by name.
-        names |= {name: watchers[id(item)] for name, item in names.items() if id(item) in watchers}
+    _catch_up_with_modules()
+    main = sys.modules["__main__"]
+    nodes = [node for node in _run_at_import(script) if node.lineno < next_line]
+    body = [statement for statement in script.body if statement.lineno < next_line]
+    _catch_up(body, nodes, vars(main), str(main.__file__), is_sure=True)
 
 
-def _note_if_seeding(function: Any) -> None:
-    if inspect.isroutine(function) and getattr(function, "__name__", "") == "seed":
-        function = inspect.unwrap(function)
-        for generator in GENERATORS:
-            if function == inspect.unwrap(generator.original_seed):
-                generator.set_seeded(True)
+def catch_up_with_cells(names: dict[str, Any]) -> None:
+    """The last cell has run as far as the import of Tessel. An earlier one may have failed."""
+    _catch_up_with_modules()
+    cells = names.get("In", [])
+    for number, text in enumerate(cells):
+        with contextlib.suppress(SyntaxError):
+            body, is_last = ast.parse(text).body, number == len(cells) - 1
+            if is_last:
+                body = list(itertools.takewhile(lambda s: "tessel" not in ast.unparse(s), body))
+            nodes = _run_at_import(ast.Module(body, []))
+            _catch_up(body, nodes, names, f"In[{number}]", is_sure=is_last)
+
+
+def _catch_up_with_modules() -> None:
+    for module in loader.users_modules():
+        if not loader.is_gated(module) and module is not sys.modules["__main__"]:
+            tree = sources.tree_of(file := str(module.__file__))
+            _catch_up(tree.body, _run_at_import(tree), vars(module), file, is_sure=True)
+
+
+def _catch_up(
+    body: list[ast.stmt], nodes: Iterable[Any], names: dict[str, Any], file: str, *, is_sure: bool
+) -> None:
+    for node in nodes:
+        if isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store):
+            patches.note(early.find(node.value, names), node.attr, is_done=True)
+        elif table := changed_table(node):
+            patches.note_contents(early.find(table.value, names), table.attr)
+        elif isinstance(node, ast.Call):
+            data.notice(early.find(node.func, names), is_done=True)
+            compiled.note_call(getattr(node.func, "attr", "") or getattr(node.func, "id", ""))
+    for node in early.may_have_run(ast.Module(body, [])):
+        if isinstance(node, ast.Call):
+            _note_if_seeding(node, early.find(node.func, names))
+    early.catch_up(body, names, file, is_sure=is_sure)
+    # It may have imported `seed` by name.
+    names |= {name: watchers[id(item)] for name, item in names.items() if id(item) in watchers}
+
+
+def _note_if_seeding(call: ast.Call, function: Any) -> None:
+    """In doubt every generator counts as seeded, and a task that draws from one is refused."""
+    function = inspect.unwrap(function) if inspect.isroutine(function) else None
+    seeded = [each for each in GENERATORS if function == inspect.unwrap(each.original_seed)]
+    if seeded or (function is None and ast.unparse(call.func).endswith("random.seed")):
+        seeded = (seeded or GENERATORS) if call.args or call.keywords else []
+    elif inspect.isfunction(function) and {"random", "seed"} <= {*function.__code__.co_names}:
+        seeded = GENERATORS
+    for generator in seeded:
+        generator.set_seeded(True)
 
 
 def _run_at_import(parent: ast.AST) -> Iterator[Any]:

@@ -104,10 +104,13 @@ def _is_run_as_script() -> bool:
 def gate_notebook() -> None:
     """Rewrite the code that IPython runs from now on, and the modules that it imports."""
     if shell := ipython():
-        from tessel.ambient import generators  # noqa: F401  (It must see the cells' seedings.)
+        from tessel.script.ambient.installed import watching
         from tessel.script.gating import loader
         from tessel.script.gating.cells import gate_compiler
+        from tessel.script.start import before_import
 
+        before_import.catch_up_with_cells(shell.user_global_ns)
+        watching.watch_settings()
         loader.add_gate(shell.user_global_ns)
         gate_compiler(shell.compile, shell.user_global_ns)
         loader.gate_imports()

@@ -14,7 +14,7 @@ from typing import Any
 
 from tessel.ambient import data, patches
 from tessel.ambient.installed import packages, ways
-from tessel.ambient.installed.steps import CALL
+from tessel.ambient.installed.steps import CALL, SEEDS
 from tessel.ambient.installed.surveys import Survey
 from tessel.script.ambient.installed import history, watching
 from tessel.script.gating.library_calls import Places, chain
@@ -37,7 +37,7 @@ def catch_up(body: list[ast.stmt], names: dict[str, Any], file: str, *, is_sure:
         return
     places, stores = Places(tree, imported & libraries, is_whole=False), _stores(tree)
     direct = {getattr(statement, "value", None) for statement in body} if is_sure else set()
-    for node in _run(tree):
+    for node in may_have_run(tree):
         line = f"{file}:{getattr(node, 'lineno', 0)}"
         if isinstance(node, ast.Call) and places.is_for_effect(node):
             if package := _package_called(node, names):
@@ -58,7 +58,7 @@ def find(node: ast.expr, names: dict[str, Any]) -> Any:
     return names.get(node.id) if isinstance(node, ast.Name) else None
 
 
-def _run(tree: ast.AST) -> list[ast.AST]:
+def may_have_run(tree: ast.AST) -> list[ast.AST]:
     """Return what may have run, in order. A function may have, if such code calls it."""
     functions = {node.name: node for node in ast.walk(tree) if isinstance(node, _DEFINITIONS)}
 
@@ -123,7 +123,7 @@ def _is_patch(target: Any, names: dict[str, Any]) -> bool:
 
 def _add_call(call: ast.Call, names: dict[str, Any], package: str, line: str) -> bool:
     way, name = _way_to(call.func, names, package), ast.unparse(call.func).rpartition(".")[2]
-    if way is None or watching.SEEDS.search(name):  # The script may have drawn since.
+    if way is None or SEEDS.search(name):  # The script may have drawn since.
         return False
     with contextlib.suppress(Exception):  # A name may be gone.
         move = _arguments(call, names)

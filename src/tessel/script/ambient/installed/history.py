@@ -11,7 +11,7 @@ from typing import Any
 from tessel.ambient import patches
 from tessel.ambient.installed import steps
 from tessel.ambient.installed.steps import ENTER, EXIT, Step
-from tessel.ambient.installed.streams import Stream
+from tessel.ambient.installed.streams import Reading, Stream
 from tessel.ambient.installed.ways import Way
 from tessel.values import hooks
 from tessel.values.errors import CannotTravel
@@ -30,6 +30,11 @@ class Seeded:
     can_hear: bool  #: Whether a worker can see a task seed it.
     has_seeded: bool = False
     drew_first: bool = False
+    is_probe: bool = False  #: Whether only Tessel has seeded it in the script, in order to find it.
+    #: Of its latest seeding: the step's data, that call, and the generator just after it.
+    step: bytes = b""
+    again: functools.partial[Any] = dataclasses.field(init=False)
+    first: Reading = dataclasses.field(default_factory=dict)
 
 
 @dataclasses.dataclass(eq=False)

@@ -8,8 +8,8 @@ from types import FrameType
 from typing import Any
 
 from tessel.ambient import patches, state
-from tessel.ambient.installed import outside, packages, steps, surveys, wholeness
-from tessel.script.ambient.installed import history, subclasses
+from tessel.ambient.installed import outside, packages, places, settings, steps, surveys, wholeness
+from tessel.script.ambient.installed import draws, history, subclasses
 from tessel.script.ambient.installed.objects import Doubt, Trial, doubt_about
 from tessel.script.sites import Site
 from tessel.script.submit import Submit, Submitted
@@ -34,6 +34,7 @@ class Homes:
         self._passed: set[tuple[object, Trial | None]] = set()  # With a task's code.
         self._packing: tuple[Site, Any, Any] | None = None  # A call's site and arguments.
         self._met: set[int] = set()  # Sites.
+        self._news = 0
         hooks.inspect_object = self._inspect
 
     def send(
@@ -54,6 +55,11 @@ class Homes:
         if site.number not in self._met:
             self._met.add(site.number)
             subclasses.look()
+        if draws.before_call is not None:
+            draws.before_call(site)
+        if settings.watched and (settings.has_news() or settings.news != self._news):
+            self._news = settings.news
+            _check_settings(site)
         blocks = None
         if replaced and (name := _stranded_for(_program_of(task), site, (args, kwargs))):
             reason = f"the script has replaced `{name}` with what cannot be shared. Use a function"
@@ -95,6 +101,7 @@ class Homes:
 
     def _settle(self, site: Site, carried: Any, reason: str, trial: Trial | None, run: Run) -> Any:
         """Run a call in the script, and learn whether the next one must."""
+        draws.catch_up()
         would_do = trial and trial(carried)
         result = run()
         if would_do and would_do(result):
@@ -106,7 +113,8 @@ class Homes:
     def _choose(self, site: Site, program: Program, values: Any) -> Callable[[Run], Any] | None:
         _check_lent()
         key = site.number, _code_of(site)
-        doubted = [each for each in history.seeded.values() if self._draws.get((key, each), True)]
+        sure = draws.seed_first.get(site.number, ())
+        doubted = [e for e in history.seeded.values() if self._draws.get((key, e), e not in sure)]
         if not (doubted or history.unmatched):
             return None
         used = packages.used_by(_packages_in(program, site.function, values))
@@ -118,6 +126,7 @@ class Homes:
 
     def _try(self, site: Site, key: object, doubted: list[history.Seeded], run: Run) -> Any:
         """A line's first call shows whether it goes on with a stream, or can run anywhere."""
+        draws.catch_up()
         for each in doubted:
             each.stream.mark()
             each.has_seeded = each.drew_first = False
@@ -188,6 +197,16 @@ def _has_drawn(seeded: history.Seeded) -> bool:
     if seeded.has_seeded:
         return seeded.drew_first or not seeded.can_hear
     return seeded.stream.moved()
+
+
+def _check_settings(site: Site) -> None:
+    for path, value in patches.other_settings():
+        if settings.was_there(path) and not patches.can_travel((path, value)):
+            history.give_up(
+                path[0].partition(".")[0],
+                f"before {site.file}:{site.line} the script has given {places.describe(path)} a"
+                " value that cannot be sent. To run them in parallel, do that inside the task",
+            )
 
 
 def _check_lent() -> None:

@@ -12,9 +12,9 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient import data, patches
-from tessel.ambient.installed import _around, packages, ways
-from tessel.ambient.installed.steps import ENTER
-from tessel.script.ambient.installed import history, watching
+from tessel.ambient.installed import _around, packages, settings, ways
+from tessel.ambient.installed.steps import ENTER, SEEDS
+from tessel.script.ambient.installed import draws, history, watching
 from tessel.script.ambient.installed.watching import Call, Callee, Origin, Watch
 from tessel.script.gating import _hooks
 from tessel.values.errors import CannotTravel
@@ -32,8 +32,15 @@ def for_effect(function: Any, root: Any) -> Any:
     return _wrap(function, root, _watch_effect)
 
 
-def for_statement(function: Any, root: Any) -> Any:
-    return _wrap(function, root, _watch_statement)
+def for_statement(function: Any, root: Any, line: str = "") -> Any:
+    return _wrap(function, root, _watch_statement, line)
+
+
+def for_use(function: Any, root: Any) -> Any:
+    """For any other call."""
+    if history.seeded and (package := packages.of(root)):
+        draws.before_use(package, _place(1))
+    return function
 
 
 def for_passed(function: Any, root: Any) -> Any:
@@ -70,6 +77,7 @@ def for_block(function: Any, root: Any) -> Any:
     """For a call whose result may be entered. Some managers make their change at once."""
 
     def before(call: Call) -> Callable[..., None]:
+        settings.look()
         is_known = call.callee.is_block and watching.way_to(call.start)
         watch = Watch(call) if not is_known and watching.is_worth_a_look(call) else None
 
@@ -82,6 +90,8 @@ def for_block(function: Any, root: Any) -> Any:
             if is_manager and call.way and not call.callee.is_done_with:
                 is_change = bool(is_known or (changes and changes.is_any))
                 call.callee.is_block |= is_change
+                if is_change:
+                    settings.excuse()
                 watching.remember(Origin(results[0], call, is_change))
 
         return after
@@ -144,6 +154,7 @@ class _Block:
         return value
 
     def __exit__(self, *details: Any) -> Any:
+        settings.look()
         try:
             return type(self._manager).__exit__(self._manager, *details)
         finally:
@@ -151,6 +162,7 @@ class _Block:
                 history.leave(self._block)
                 _open.pop(id(self._manager), None)
             if self._block and self._block.at is not None:  # It may be entered again.
+                settings.excuse()
                 watching.remember(self._origin)
 
 
@@ -229,7 +241,11 @@ def _assign(proxy: _Owner, operation: Any, *args: Any) -> None:
     args = _hooks.deep[args]
     call = Call(callee, operation, owner, ((ways.ATTRIBUTE, method),), args, {}, line, True)
     is_patch = operation is setattr and patches.follows(owner, args[0])
-    if is_patch or not watching.is_worth_a_look(call):
+    if is_patch:
+        settings.look()
+        operation(owner, *args)
+        return settings.excuse()
+    if not watching.is_worth_a_look(call):
         return operation(owner, *args)  # type: ignore[no-any-return]
     watch = Watch(call)
     try:
@@ -240,7 +256,7 @@ def _assign(proxy: _Owner, operation: Any, *args: Any) -> None:
     watch.end(None)
 
 
-def _wrap(checked: Any, root: Any, before: Callable[[Call], Any]) -> Any:
+def _wrap(checked: Any, root: Any, before: Callable[[Call], Any], line: str = "") -> Any:
     if id(root) in _passed_over:
         return checked
     function, first, named = _hooks.unchecked(checked), (), {}
@@ -257,7 +273,9 @@ def _wrap(checked: Any, root: Any, before: Callable[[Call], Any]) -> Any:
     if name.endswith("threads"):  # A task gets those of its `cores`.
         return checked
     key = (getattr(inner, "__code__", None) or type(inner), name, _class_of(owner, inner))
-    callee, line = _callee(key, package), _line(2)
+    callee, line = _callee(key, package), line or _line(2)
+    if history.seeded and not SEEDS.search(name):
+        draws.before_use(package, _place(2))
     if callee.is_done_with:
         return checked
     move = () if owner is None else ((ways.ATTRIBUTE, name),)
@@ -302,6 +320,11 @@ def _is_other_library(root: Any) -> bool:
 
 def _callee(key: object, package: str) -> Callee:
     return _callees.setdefault(key, Callee(package))
+
+
+def _place(depth: int) -> object:
+    frame = sys._getframe(depth + 1)
+    return frame.f_code.co_filename, frame.f_lineno, frame.f_lasti
 
 
 def _line(depth: int) -> str:

@@ -1,13 +1,15 @@
 """Surveying a library around a call or an assignment, to see whether that is a step.
 
-Most that a library changes is caches and counters, and nothing tells those from settings. So only
+Most that a library changes is caches and counters, which look like settings to a survey. So only
 what the script does *for its effect* is watched. A needless step costs each worker a little time.
+What any other call changes is left to `ambient.installed.settings`.
 """
 
 import collections
 import copy
 import dataclasses
 import enum
+import functools
 import numbers
 import os
 import re
@@ -18,22 +20,22 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient import patches
-from tessel.ambient.installed import packages, steps, ways
+from tessel.ambient.installed import _taps, packages, settings, steps, ways
 from tessel.ambient.installed.outside import Effects
-from tessel.ambient.installed.steps import CALL, ENTER, Step
+from tessel.ambient.installed.steps import CALL, ENTER, SEEDS, Step
 from tessel.ambient.installed.streams import Stream
 from tessel.ambient.installed.surveys import Changes, Survey
-from tessel.script.ambient.installed import history
+from tessel.script.ambient.installed import draws, history
 from tessel.values.catalog import catalog
 from tessel.values.errors import CannotTravel
-from tessel.values.modules import find_import, is_user_class
+from tessel.values.modules import find_import, is_user_class, is_user_module
 
 #: A survey of PyTorch takes 0.2 s. After this many with one outcome, that is taken for granted.
 _LOOKS = 4
 _LONGEST_SECONDS = 5.0  # Of a step, apart from imports. Each worker would spend them too.
 _LOWEST_ADDRESS = 2**44
 #: The first call of a task runs in the script if a step seems to seed, by its name or its reach.
-SEEDS, _WORDS_OF_A_GENERATOR = re.compile("seed|srand|rng|random_?state", re.IGNORECASE), 128
+_WORDS_OF_A_GENERATOR = 128
 _PLAIN = str, bytes, int, float, complex, types.NoneType, enum.Enum, os.PathLike
 _DEFINITIONS = type, types.FunctionType, types.BuiltinFunctionType, types.ModuleType
 _RECENT = 32
@@ -55,6 +57,7 @@ class Callee:
     is_block: bool = False  #: Whether it has given a manager that changed the library.
     is_done_with: bool = False  #: If it is for something else than a change of the library.
     last_quiet: object = None  #: The `situation` of the latest call that changed nothing.
+    last_effect: str = ""  #: The arguments with which it last had compiled code do something.
 
 
 @dataclasses.dataclass
@@ -103,6 +106,21 @@ _ways: dict[int, tuple[Any, ways.Way]] = {}  # Of objects that surveys have foun
 _unheld: set[tuple[int, type, int]] = set()  # Those not found, with the number of steps then.
 
 
+def watch_settings() -> None:
+    settings.in_use = lambda: _in_use(len(sys.modules), len(vars(sys.modules["__main__"])))
+    settings.watch()
+
+
+@functools.lru_cache(maxsize=1)
+def _in_use(module_count: int, name_count: int) -> set[str] | None:
+    """A notebook's kernel and a test runner use many packages of their own."""
+    if not {"IPython", "pytest"} & sys.modules.keys():
+        return None
+    modules = (m for m in [*sys.modules.values()] if type(m) is types.ModuleType)
+    values = (value for m in modules if is_user_module(m) for value in [*vars(m).values()])
+    return packages.used_by(set(map(packages.of, values)) - {""})
+
+
 def remember(origin: Origin) -> None:
     origins[id(origin.item)] = origin
     origins.move_to_end(id(origin.item))
@@ -116,6 +134,9 @@ class Watch:
     def __init__(self, call: Call) -> None:
         self._call, callee = call, call.callee
         self._seeded = history.seeded.get(id(callee))
+        if draws.stale:
+            draws.look()
+        settings.look()
         self._held = self._seeded.stream.held() if self._seeded else []
         call.way = way_to(call.start)
         is_known = self._seeded or (callee.changes >= _LOOKS and all(map(is_plain, call.values)))
@@ -123,7 +144,8 @@ class Watch:
         more = [
             each.item for each in origins.values() if each.is_shared and each.item is call.owner
         ]
-        self._survey = None if is_known and call.way else Survey(wanted, more)
+        self._is_quiet = is_quiet(call) and not is_known
+        self._survey = None if (is_known and call.way) or self._is_quiet else Survey(wanted, more)
         if self._survey and not call.way:
             call.way = search(call.start, self._survey)
         self._figures = _figures()
@@ -132,6 +154,7 @@ class Watch:
         self._given = dataclasses.replace(call, args=tuple(map(_as_it_is, call.args)))
         self._began, self._modules = time.thread_time(), len(sys.modules)
         self._references = _references(call)
+        self._compiled_effects = _taps.count_effects()
         self.effects = Effects()
 
     def changes(self) -> Changes | None:
@@ -140,22 +163,33 @@ class Watch:
         call, effects = self._call, self.effects
         effects.acts |= self._files != _files_among(call.values)
         effects.read = effects.read or min(filter(os.path.isfile, self._files), default="")
-        is_done = effects.acts and not (effects.keeps or call.is_named)
+        is_new_effect = self._is_new_effect()
+        is_done = effects.acts and not (effects.keeps or call.is_named or is_new_effect)
+        self._reached = packages.of(_taps.count_effects()[1]) if is_new_effect else ""
         if call.way is None and id(call.owner) in kept and not is_done:
             self._give_up("changes an object that it has been given")
         if is_done or call.way is None or self._figures != _figures():
             call.callee.is_done_with = is_done or call.way is not None
             call.callee.quiet += 1
             return None
-        changes = self._survey.changes() if self._survey else Changes([], [], 0, True)
+        changes = self._survey.changes() if self._survey else Changes([], [], 0, not self._is_quiet)
         # A survey does not reach all that compiled code keeps, such as the rows of a database.
         is_setting = all(map(self._is_setting, call.values)) and not _has_arrays(call)
-        if call.callee.is_compiled and is_setting and call.callee.last_step != situation(call):
+        is_repeated = call.callee.last_step == situation(call)
+        if is_new_effect or (call.callee.is_compiled and is_setting and not is_repeated):
             changes = changes._replace(is_any=True)
         call.callee.is_compiled |= bool(changes.words)
         call.callee.quiet = 0 if changes.is_any else call.callee.quiet + 1
         call.callee.changes += changes.is_any
         return changes
+
+    def _is_new_effect(self) -> bool:
+        """Compiled code that gets only numbers and text, and gives nothing, must have kept them."""
+        call, callee = self._call, self._call.callee
+        if self._compiled_effects == _taps.count_effects() or not all(map(is_plain, call.values)):
+            return False
+        last, callee.last_effect = callee.last_effect, repr((call.args, call.kwargs))
+        return last != callee.last_effect
 
     def end(self, *results: Any) -> None:
         """For a call that is no block. It has no result if it raised."""
@@ -181,13 +215,15 @@ class Watch:
         if callee.doubts > _LOOKS and not is_sure:
             callee.is_done_with = True
         elif step := self._make_step(changes, is_sure, self._is_incidental(results[0])):
+            seeds = step.may_seed and bool(self._seeded or _seems_to_seed(call, changes))
+            step = step._replace(seeds=seeds)
             history.add(step._replace(slot=_slot_of(call)) if callee.changes > _KEPT else step)
             callee.last_step = situation(call)
             kept.update((id(each), each) for each in held if packages.has_instances(type(each)))
             if changing := [each for each in held if _may_change(each)]:
                 history.lend(step, changing)
-            if step.may_seed and (self._seeded or _seems_to_seed(call, changes)):
-                self._note_seeding(changes)
+            if seeds:
+                self._note_seeding(changes, step)
 
     def _is_incidental(self, result: Any) -> bool:
         """Say whether a result is too little to be what the call was for."""
@@ -230,6 +266,7 @@ class Watch:
         may_seed = int in map(type, call.values[:1]) or _seems_to_seed(call, changes)
         try:
             if not problem:
+                settings.excuse()
                 step = step_of(self._given, CALL, is_sure=is_sure, may_seed=may_seed and is_sure)
                 if not _has_unnamed_class(step):
                     return step
@@ -242,9 +279,10 @@ class Watch:
 
     def _give_up(self, problem: str) -> None:
         reason = f"{self._call.line} {problem}. To run them in parallel, do that inside the task"
-        history.give_up(self._call.callee.package, reason)
+        for package in filter(None, (self._call.callee.package, self._reached)):
+            history.give_up(package, reason)
 
-    def _note_seeding(self, changes: Changes) -> None:
+    def _note_seeding(self, changes: Changes, step: Step) -> None:
         call = self._call
         for each in history.seeded.values():
             each.drew_first |= each in self._moved and not each.has_seeded
@@ -258,11 +296,16 @@ class Watch:
             seeded = history.Seeded(call.callee.package, call.line, stream, can_hear, True)
             history.seeded[id(call.callee)] = seeded
             history.needs_a_look[:] = [None]
+        if latest := history.seeded.get(id(call.callee)):
+            latest.step, latest.first = step.data, latest.stream.read()
+            latest.again = functools.partial(call.function, *call.args, **call.kwargs)
+            draws.stale.pop(latest, None)
 
 
 def enter_block(origin: Origin) -> Callable[[], history.Block | None]:
     """Call it before `__enter__`, and what it returns afterwards."""
     call = origin.call
+    settings.look()
     watch = None if origin.is_change or not is_worth_a_look(call) else Watch(call)
 
     def entered() -> history.Block | None:
@@ -270,11 +313,13 @@ def enter_block(origin: Origin) -> Callable[[], history.Block | None]:
         effects = watch.effects if watch else None
         if (watch and changes is None) or (effects and (effects.keeps or effects.read)):
             return None
+        call.callee.is_block |= bool(changes and changes.is_any)
+        if call.callee.is_block:
+            settings.excuse()
         try:
             step = step_of(call, ENTER)
         except CannotTravel:
             return None
-        call.callee.is_block |= bool(changes and changes.is_any)
         return history.enter(step, counts=call.callee.is_block)
 
     return entered
@@ -323,7 +368,14 @@ def is_worth_a_look(call: Call) -> bool:
     if callee.is_done_with or callee.package in history.unmatched:
         return False
     is_same = callee.last_quiet == situation(call)
-    return not is_same and callee.quiet < _LOOKS * (1 + 3 * call.is_named)
+    return not is_same and (
+        not is_quiet(call) or (all(map(is_plain, call.values)) and bool(way_to(call.start)))
+    )
+
+
+def is_quiet(call: Call) -> bool:
+    """Say whether it gets no more surveys. `settings` still sees what it changes."""
+    return call.callee.quiet >= _LOOKS * (1 + 3 * call.is_named)
 
 
 def situation(call: Call) -> object:

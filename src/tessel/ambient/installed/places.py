@@ -1,0 +1,109 @@
+"""The places in which a library's Python code keeps things, by paths that any process can follow.
+
+A *path* is a module's name and then keys. Following one runs none of the library's code.
+"""
+
+import contextlib
+import contextvars
+import gc
+import sys
+import threading
+import types
+from typing import Any
+
+from tessel.ambient.tables import ABSENT
+from tessel.values.modules import by_class
+
+Path = tuple[Any, ...]
+WHOLE = "[:]"  #: The one key of a list, a set, a closure's cell and a context variable.
+_tokens: dict[Any, Any] = {}
+
+
+def storage(owner: Any) -> Any:
+    """Return the object that changes when one of an owner's entries does."""
+    cls = type(owner)
+    if issubclass(cls, type):
+        return gc.get_referents(type.__dict__["__dict__"].__get__(owner))[0]
+    if issubclass(cls, threading.local):
+        return threading.local.__getattribute__(owner, "__dict__")
+    if cls.__dictoffset__ and not issubclass(cls, dict | types.FunctionType):
+        with contextlib.suppress(AttributeError, TypeError):
+            return _dict_getter(cls).__get__(owner)
+    return owner
+
+
+def entries(owner: Any) -> dict[Any, Any]:
+    """Return a copy."""
+    cls = type(inner := storage(owner))
+    if issubclass(cls, dict):
+        return inner.copy() if cls is dict else dict(dict.items(inner))
+    if cls is list or cls is set:
+        return {WHOLE: owner.copy()}
+    if cls is contextvars.ContextVar:
+        return {WHOLE: owner.get(ABSENT)}
+    if cls is types.CellType:
+        return {WHOLE: next(iter(gc.get_referents(owner)), ABSENT)}
+    if cls is types.FunctionType:
+        return dict(zip(owner.__code__.co_freevars, owner.__closure__ or (), strict=True))
+    found = {}
+    for name, slot in slots_of(cls).items():
+        with contextlib.suppress(AttributeError):
+            found[name] = slot.__get__(owner)
+    return found
+
+
+def find(path: Path) -> Any:
+    found: Any = sys.modules.get(path[0], ABSENT)
+    for key in path[1:]:
+        found = entries(found).get(key, ABSENT)
+    return found
+
+
+def write(owner: Any, key: Any, value: Any) -> None:
+    cls = type(owner)
+    if cls is list or cls is set:
+        owner.clear()
+        (owner.extend if cls is list else owner.update)(value)
+    elif cls is contextvars.ContextVar:
+        set_variable(owner, value)
+    elif cls is types.CellType and value is ABSENT:
+        del owner.cell_contents
+    elif cls is types.CellType:
+        owner.cell_contents = value
+    elif issubclass(cls, type) or not issubclass(type(inner := storage(owner)), dict):
+        base: Any = type if issubclass(cls, type) else object
+        base.__delattr__(owner, key) if value is ABSENT else base.__setattr__(owner, key, value)
+    else:
+        base = next(each for each in type(inner).__mro__ if each.__name__ in _DICTS)
+        base.pop(inner, key, None) if value is ABSENT else base.__setitem__(inner, key, value)
+
+
+_DICTS = "dict", "OrderedDict"
+
+
+def set_variable(variable: contextvars.ContextVar[Any], value: Any) -> None:
+    """Only the token of the first change can make a variable unset again."""
+    if value is not ABSENT:
+        _tokens.setdefault(variable, variable.set(value))
+    elif variable in _tokens:
+        variable.reset(_tokens.pop(variable))
+
+
+def describe(path: Path) -> str:
+    return ".".join(str(key) for key in path if key not in (WHOLE, "()"))
+
+
+@by_class
+def slots_of(cls: type) -> dict[str, Any]:
+    tables = (vars(base) for base in cls.__mro__ if "__slots__" in vars(base))
+    return {
+        k: v for each in tables for k, v in each.items() if type(v) is types.MemberDescriptorType
+    }
+
+
+@by_class
+def _dict_getter(cls: type) -> Any:
+    """A proxy may have a property of that name, which would load what it stands for."""
+    getters = (vars(base).get("__dict__") for base in cls.__mro__)
+    kinds = types.GetSetDescriptorType, types.MemberDescriptorType
+    return next((each for each in getters if type(each) in kinds), None)

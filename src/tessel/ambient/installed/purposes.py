@@ -1,0 +1,226 @@
+"""Whether a change in a library is to a setting, or to what each process makes for itself.
+
+The change alone does not tell, so this looks at how the library's functions store into that place.
+One that stores what it was given is a setter. One that looks first, and computes what is missing,
+fills a cache. One that adds to a count which no function gives out only keeps statistics.
+"""
+
+import ast
+import builtins
+import enum
+import functools
+import inspect
+import os
+import sys
+import types
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from tessel.ambient.installed import packages, places
+from tessel.ambient.installed.inventory import HARMLESS, Change, is_same
+from tessel.ambient.tables import ABSENT
+from tessel.values.modules import find_import
+
+_PLAIN = str, bytes, int, float, complex, types.NoneType, enum.Enum, os.PathLike
+_DEFINITIONS = type, types.FunctionType, types.BuiltinFunctionType
+_ADDING, _STORING = {"append", "add", "extend", "insert"}, {"update", "setdefault", "set"}
+_CONSTRUCTORS = "__init__", "__new__", "__setstate__", "__post_init__"
+_found: dict[tuple[str, frozenset[str]], tuple[list["_Store"], bool]] = {}
+
+
+class _Store(NamedTuple):
+    is_given: bool  #: Whether it stores a parameter, which is not just the entry's key.
+    is_tested: bool  #: Whether its function first looks at the place.
+    adds: bool
+    is_fixed: bool  #: Whether the value depends on no local variable.
+    constant: Any
+    is_inside: bool  #: Whether it is to an entry of what the place holds.
+    is_own: bool  #: Whether it is a method's, to its own object.
+
+
+def is_setting(change: Change, functions: dict[str, list[types.FunctionType]]) -> bool:
+    old, new = change.old, change.new
+    if type(change.owner) in (list, set):
+        new = [each for each in new if not any(each is other for other in old)]
+        old = ABSENT if len(change.new) > sum(each is not None for each in old) else old
+    if new is ABSENT:
+        return is_plain(old) and not _is_librarys_code(old)
+    if _is_librarys_code(new) and (old is ABSENT or old is None or _is_local(new)):
+        return False
+    if (old is ABSENT or old is None) and _is_changed_copy(change):
+        return True
+    stores, is_returned = _stores_into(change, functions)
+    stores = [s for s in stores if s.constant is ABSENT or s.adds or is_same(s.constant, new)]
+    is_entry = isinstance(change.owner, dict)
+    if is_entry or change.path[-1] != places.WHOLE:
+        stores = [store for store in stores if store.is_inside == is_entry]
+    if _is_private(change.path) and (old is ABSENT or old is None or not is_plain(new)):
+        return any(store.is_given and store.is_own for store in stores)
+    if any(store.is_given for store in stores):
+        return True
+    if not stores:  # It was stored by `setattr`, or under another name.
+        is_entry = type(change.owner) is dict and type(change.path[-1]) is str
+        return is_plain(new) and (old is not ABSENT or (is_entry and isinstance(new, _PLAIN)))
+    if not is_plain(new) and (type(new) is not type(old) or callable(new)):
+        return False
+    return any(
+        is_returned if store.adds else not store.is_fixed or (old is not ABSENT and is_plain(new))
+        for store in stores
+        if not store.is_tested
+    )
+
+
+def may_store_global(function: types.FunctionType) -> bool:
+    code, names = function.__code__, function.__globals__
+    words = (word for word in code.co_names if word in names and not HARMLESS.search(word))
+    return any(
+        store.is_given or not (store.is_tested or store.adds)
+        for word in words
+        if not (callable(names[word]) or inspect.ismodule(names[word]))
+        for store in _read(code, word)[0]
+    )
+
+
+def is_plain(value: Any, depth: int = 6) -> bool:
+    if type(value) in (dict, list, set, tuple, frozenset):
+        items = [*value, *value.values()] if type(value) is dict else value
+        return depth > 0 and all(is_plain(item, depth - 1) for item in items)
+    is_atom = issubclass(type(value), (*_PLAIN, *_DEFINITIONS))
+    return is_atom or type(value).__module__ in ("numpy.dtypes", "datetime")
+
+
+def _is_private(path: places.Path) -> bool:
+    """Say whether it leads through an object's private attribute, where most lazy values lie."""
+    ends = (at for at, key in enumerate(path) if at > 1 and str(key).startswith("_"))
+    return any(not issubclass(type(places.find(path[:at])), type | dict) for at in ends)
+
+
+def _is_librarys_code(value: Any, depth: int = 3) -> bool:
+    """A library registers its own plug-ins as it starts, which may be long after its import."""
+    if type(value) in (dict, list, set, tuple) and depth:
+        items = value.values() if type(value) is dict else value
+        return any(_is_librarys_code(item, depth - 1) for item in items)
+    value = value.func if type(value) is functools.partial else value
+    return callable(value) and bool(packages.of(value))
+
+
+def _is_local(value: Any) -> bool:
+    if type(value) in (list, tuple):
+        return any(map(_is_local, value))
+    if issubclass(type(value), type):
+        return find_import(value) is None or "." in value.__qualname__
+    return type(value) is types.FunctionType and "<locals>" in value.__code__.co_qualname
+
+
+def _is_changed_copy(change: Change) -> bool:
+    """A thread may get its own copy of the defaults in the very call that changes one."""
+    if type(change.new) is not dict or not change.new or not is_plain(change.new):
+        return False
+    others = (each for each in vars(sys.modules[change.path[0]]).values() if type(each) is dict)
+    twins = [each for each in others if each is not change.new and [*each] == [*change.new]]
+    return bool(twins) and not any(is_same(each, change.new) for each in twins)
+
+
+def _stores_into(
+    change: Change, functions: dict[str, list[types.FunctionType]]
+) -> tuple[list[_Store], bool]:
+    """Also return whether any function gives out what is there."""
+    path = change.path
+    while path[-1] == places.WHOLE or isinstance(places.find(path[:-1]), dict):
+        path = path[:-1]
+    name, owner = path[-1], places.find(path[:-1])
+    classes = (owner if issubclass(type(owner), type) else type(owner)).__mro__
+    near = frozenset({path[0], *(str(cls.__module__) for cls in classes)})
+    if (name, near) not in _found:
+        homes = {module.partition(".")[0] for module in near}
+        codes = {
+            code: each.__globals__.get("__name__") in near
+            for function in (function for home in homes for function in functions.get(home, ()))
+            for each in {function, getattr(function, "__wrapped__", function)}
+            if type(each) is types.FunctionType
+            if name in (code := each.__code__).co_names or name in code.co_freevars
+        }
+        sights = [_read(code, name) for code, is_near in codes.items() if is_near]
+        if not any(stores for stores, _ in sights):
+            sights = [_read(code, name) for code in codes]
+        stores = [store for each, _ in sights for store in each]
+        _found[name, near] = stores, any(is_returned for _, is_returned in sights)
+    return _found[name, near]
+
+
+@functools.cache
+def _read(code: types.CodeType, name: str) -> tuple[list[_Store], bool]:
+    try:
+        text = inspect.getsource(code)
+        nodes = [*ast.walk(ast.parse(f"if 1:\n{text}" if text[0].isspace() else text))]
+    except (OSError, SyntaxError):
+        return [], False
+    arguments = inspect.getargs(code)
+    given = {*arguments.args, arguments.varargs, arguments.varkw} - {"self", "cls"}
+    for loop in (node for node in nodes if isinstance(node, ast.For)):  # As over `kwargs.items()`.
+        given |= _names(loop.target) if _names(loop.iter) <= given else set()
+    writes = [write for node in nodes for write in _writes(node)]
+    writes = [(*_split(target, name), value, adds) for target, value, adds in writes]
+    is_tested = _is_tested(nodes, name)
+    methods, stores = [node.func for node in nodes if isinstance(node, ast.Call)], []
+    for place, keys, value, adds in writes:
+        is_own = isinstance(place, ast.Attribute) and _names(place) == {"self"} and not keys
+        if place and not (is_own and code.co_name in _CONSTRUCTORS):
+            words = _names(value) - (vars(builtins).keys() - given)
+            is_bare = not any(isinstance(n, ast.Attribute | ast.BinOp) for n in ast.walk(value))
+            is_given = is_bare and words <= given and not words <= set().union(*map(_names, keys))
+            is_fixed = words.isdisjoint((*code.co_varnames, *code.co_cellvars))
+            constant = value.value if isinstance(value, ast.Constant) else ABSENT
+            is_inside = bool(keys) or any(getattr(call, "value", None) is place for call in methods)
+            kind = is_inside, _names(place) == {"self"}
+            stores.append(_Store(is_given, is_tested, adds, is_fixed, constant, *kind))
+    results = (node.value for node in nodes if isinstance(node, ast.Return) and node.value)
+    return stores, any(_split(result, name)[0] for result in results)
+
+
+def _is_tested(nodes: list[ast.AST], name: str) -> bool:
+    """Say whether a function branches on what the place holds, or tries to look it up."""
+
+    def reads(part: ast.AST) -> bool:
+        return any(_is_named(each, word) for each in ast.walk(part) for word in words)
+
+    words = {name}
+    for node in nodes:
+        if isinstance(node, ast.Assign) and reads(node.value):
+            words |= {t.id for t in node.targets if isinstance(t, ast.Name)}
+    tests = [node.test for node in nodes if isinstance(node, ast.If | ast.IfExp | ast.While)]
+    tried = [node.body[0] for node in nodes if isinstance(node, ast.Try) and node.handlers]
+    return any(map(reads, (*tests, *tried)))
+
+
+def _writes(node: ast.AST) -> Iterator[Any]:
+    """Yield each target, its value, and whether that is added to what is there."""
+    match node:
+        case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
+            yield from ((*pair, False) for pair in zip(targets, values, strict=False))
+        case ast.Assign(targets, value):
+            yield from (
+                (t, value, False) for each in targets for t in getattr(each, "elts", [each])
+            )
+        case ast.AnnAssign(target, _, ast.expr() as value) | ast.AugAssign(target, _, value):
+            yield target, value, isinstance(node, ast.AugAssign)
+        case ast.Call(ast.Attribute(owner, verb), args, keywords) if verb in _ADDING | _STORING:
+            for value in [*args, *(keyword.value for keyword in keywords)][-1:]:
+                yield owner, value, verb in _ADDING or verb == "setdefault"
+
+
+def _split(target: ast.expr, name: str) -> tuple[ast.expr | None, list[ast.expr]]:
+    """Return the place and the keys of an expression such as `self.name[a][b]`."""
+    keys = []
+    while isinstance(target, ast.Subscript):
+        keys.append(target.slice)
+        target = target.value
+    return target if _is_named(target, name) else None, keys
+
+
+def _is_named(node: ast.AST, name: str) -> bool:
+    return name in (getattr(node, field, None) for field in ("id", "attr", "value"))
+
+
+def _names(node: ast.AST) -> set[str]:
+    return {each.id for each in ast.walk(node) if isinstance(each, ast.Name)}

@@ -1,0 +1,190 @@
+"""The settings of installed libraries that have changed in this process, other than by a step.
+
+In the script they travel with each call, as values. In a worker they are what a task has left.
+"""
+
+import contextlib
+import functools
+import importlib
+import os
+import sys
+import threading
+from collections.abc import Callable, Collection
+from types import FunctionType
+from typing import Any
+
+from tessel.ambient.installed import importing, packages, places, purposes, setters
+from tessel.ambient.installed.inventory import Change, Inventory, is_same
+from tessel.ambient.installed.places import Path
+from tessel.ambient.tables import ABSENT
+from tessel.values import hooks
+from tessel.values._guard import Guard
+
+#: A path, and its value in a tuple, which is empty if the place is to have none.
+Setting = tuple[Path, tuple[Any, ...]]
+
+#: Returns the packages that the user's code can lead to, if that is not all. A notebook has others.
+in_use: Callable[[], Collection[str] | None] = lambda: None  # noqa: E731
+_inventory, _lock = Inventory(), threading.RLock()
+watched = _inventory.holders  #: It is empty if no installed library is loaded.
+news = 0  #: How often any has changed.
+_new: dict[Path, Change] = {}  # Those that have yet to be told from caches.
+_changed: dict[Path, Change] = {}
+_given: list[tuple[Path, Any, Any]] = []  # By `apply`: the value, and the one before it.
+_STEPPED = object()  # What a worker has, in place of the first value.
+
+
+@functools.cache
+def watch() -> None:
+    _inventory.add_modules()
+    importing.listen(_before_import)
+    os.register_at_fork(after_in_child=_lock._at_fork_reinit)  # type: ignore[attr-defined]
+
+
+def _before_import() -> Callable[[], None]:
+    look()
+    return _after_import
+
+
+def _after_import() -> None:
+    with _lock:
+        excuse()
+        _inventory.add_modules()
+
+
+def keep(guard: Guard) -> None:
+    if watched:
+        guard.expect_same(has_news, False)
+
+
+def look() -> None:
+    with _lock:
+        for change in _changes():
+            first = _new.pop(change.path, change)
+            _new[change.path] = change._replace(old=first.old)
+
+
+def excuse() -> None:
+    """What has changed since the last look reaches other processes in its own way."""
+    with _lock:
+        for change in _changes():
+            for table in (each for each in (_new, _changed) if change.path in each):
+                table[change.path] = table[change.path]._replace(old=_STEPPED)
+
+
+def begin_task() -> None:
+    excuse()
+    _new.clear()
+    _changed.clear()
+
+
+def current() -> list[Setting]:
+    """Return those that differ from what imports and steps would leave."""
+    has_news()
+    standing = {
+        change.shared: _read(change.shared)
+        for change in [*_changed.values()]
+        if is_same(_read(change.path), change.new) and not is_same(change.old, change.new)
+    }
+    return [(path, () if value is ABSENT else (value,)) for path, value in standing.items()]
+
+
+def was_there(path: Path) -> bool:
+    """Say whether a setting has taken the place of another value."""
+    old = _changed[path].old if path in _changed else ABSENT
+    return old is not ABSENT and old is not None
+
+
+def put_back(paths: list[Path]) -> None:
+    """Undo some of those that `current` has."""
+    for change in reversed([each for each in _changed.values() if each.shared in paths]):
+        _write(change.path, change.old)
+    begin_task()
+
+
+def take_on(settings: list[Setting]) -> None:
+    """Make a task's changes in the script, from where they travel on."""
+    look()
+    for path, value in settings:
+        _write(path, new := value[0] if value else ABSENT)
+        excuse()
+        _changed[path] = Change(path, None, _STEPPED, new, path)
+    hooks.state_changed()
+
+
+def apply(path: Path, value: tuple[Any, ...]) -> None:
+    """Give a worker one of the script's, until `undo`."""
+    with contextlib.suppress(ImportError):  # The script may need what its tasks do not.
+        importlib.import_module(path[0])
+        excuse()
+        old = _read(path)
+        _write(path, new := value[0] if value else ABSENT)
+        _given.append((path, new, setters.last.get(path, old)))
+
+
+def undo() -> None:
+    while _given:
+        path, new, old = _given.pop()
+        if is_same(_read(path), new):  # Or else a step has set it since.
+            _write(path, old)
+
+
+def _changes() -> list[Change]:
+    found = _inventory.changes()
+    for path, reader in [*setters.readers.items()]:
+        if (now := reader()) != (old := setters.last[path]):
+            found.append(Change(path, None, old, now, path))
+            setters.last[path] = now
+    return found
+
+
+def has_news() -> bool:
+    global news
+    look()
+    found = False
+    while _new:
+        with _lock:
+            change = _new.pop(next(iter(_new)))
+        used = in_use()
+        if used is not None and change.path[0].partition(".")[0] not in used:
+            continue
+        first = _changed.get(change.path)
+        if first or change.owner is None or purposes.is_setting(change, _inventory.functions):
+            _changed[change.path], found = change._replace(old=(first or change).old), True
+    if found:
+        news += 1
+        hooks.state_changed()
+    return found
+
+
+def _read(path: Path) -> Any:
+    if path[-1] == setters.CALL:
+        return setters.last.get(path, ABSENT) if path in setters.readers else ABSENT
+    return places.find(path)
+
+
+def _write(path: Path, value: Any) -> None:
+    importlib.import_module(path[0])
+    owner = places.find(path[:-1])
+    if path[-1] == setters.CALL:
+        owner(*value[0], **value[1])
+    elif owner is not ABSENT and not is_same(_read(path), value):
+        places.write(owner, path[-1], value)
+        for cache in _caches_of(*path[:2]):
+            cache.clear() if type(cache) is dict else cache.cache_clear()
+
+
+@functools.cache
+def _caches_of(module: str, name: str) -> list[Any]:
+    """Return those that a global's setter would have cleared."""
+    names = packages.names_of(sys.modules[module])
+    uses = [{*f.__code__.co_names} for f in [*names.values()] if type(f) is FunctionType]
+    words = set().union(
+        *(each for each in uses if name in each and each & {"clear", "cache_clear"})
+    )
+    return [
+        names[word]
+        for word in words & names.keys()
+        if type(names[word]) is functools._lru_cache_wrapper
+        or (type(names[word]) is dict and "cache" in word.lower())
+    ]
