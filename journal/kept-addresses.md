@@ -41,7 +41,7 @@ One search answers for all exposed arrays. A loop that gives an array to a libra
 ## Not found
 
 An address that is kept in disguise, more than four blocks deep, in a block of over 64 kB, or outside `malloc`'s main heap.
-`address_in_librarys_own_pool.py` is the open bug.
+`counted-references.md` has the rule that finds these if their keeper has a reference.
 
 ## Threads, `runpy` and finalizers
 

@@ -48,6 +48,19 @@ SCRIPTS = {
         for n in range(2):
             run(n)
     """,
+    "arrays-that-libraries-have-had": """
+        import scipy.ndimage, xarray
+        @task
+        def step(state: ReadWrite[np.ndarray], row: ReadWrite, model: ReadWrite, n):
+            meet(n)
+        def run(grid, looks):
+            for n, row in enumerate(grid):
+                state, model = np.zeros(3), {"heat": np.ma.zeros(3)}
+                looks += [scipy.ndimage.gaussian_filter(x, 1) for x in (state, row, model["heat"])]
+                looks.append(xarray.DataArray(state))
+                yield step(state, row, model=model, n=n)
+        results = [*run(np.zeros((2, 3)), [])]
+    """,
     "two-readers": """
         @task
         def read(values, path: ReadFile, n):

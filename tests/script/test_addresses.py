@@ -23,17 +23,35 @@ static PyObject *attach(PyObject *module, PyObject *array) {
 static PyObject *report(PyObject *module, PyObject *unused) {
     return PyFloat_FromDouble(solver->items[0]);
 }
+static uintptr_t disguised;
+
+static PyObject *own(PyObject *module, PyObject *array) {
+    disguised = ~(uintptr_t)PyArray_DATA((PyArrayObject *)Py_NewRef(array));
+    Py_RETURN_NONE;
+}
+static PyObject *report_owned(PyObject *module, PyObject *unused) {
+    return PyFloat_FromDouble(*(double *)~disguised);
+}
 static PyMethodDef functions[] = {
+    {"own", own, METH_O}, {"report_owned", report_owned, METH_NOARGS},
     {"attach", attach, METH_O}, {"report", report, METH_NOARGS}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "solver._core", NULL, -1, functions};
 PyMODINIT_FUNC PyInit__core(void) { return PyModule_Create(&definition); }
 """
 PACKAGE = """
     import numpy as np
-    from solver._core import attach, report
+    from solver._core import attach, own, report, report_owned
 
-    def ask(function):
-        attach(function())
+    def ask(function, keep=attach):
+        keep(function())
+
+    def use(array, *, keep):
+        if keep:
+            attach(array)
+
+    def point(array, *, keep):
+        global address
+        address = keep and array.ctypes.data
 
     def attach_all(fields):
         attach(fields["heat"])
@@ -90,8 +108,58 @@ def installed(tmp_path_factory):
     return {"PYTHONPATH": str(packages)}
 
 
+@pytest.fixture
+def check(installed, cluster, tmp_path):
+    def run(script, expected="1.0\n2.0\n"):
+        write_files(tmp_path, {"script.py": script})
+        outcome = cluster.runner.run(tmp_path, env=installed)
+        assert (outcome.status, outcome.stdout) == (0, expected), str(outcome)
+
+    return run
+
+
 @pytest.mark.parametrize("way", WAYS)
-def test_it_sees_each_write(way, installed, cluster, tmp_path):
-    write_files(tmp_path, {"script.py": SCRIPT.format(way, "solver.report()")})
-    outcome = cluster.runner.run(tmp_path, env=installed)
-    assert (outcome.status, outcome.stdout) == (0, "1.0\n2.0\n"), str(outcome)
+def test_it_sees_each_write(way, check):
+    check(SCRIPT.format(way, "solver.report()"))
+
+
+@pytest.mark.parametrize("way", ["own(state[2:])", "ask(lambda: state, solver.own)"])
+def test_an_owner_may_disguise_the_address(way, check):
+    check(SCRIPT.format(f"solver.{way}", "solver.report_owned()"))
+
+
+def test_no_reference_is_counted_twice(check):
+    """One that was would make up for the library's. Nor does another array's search clear it."""
+    ending = """
+def run(state):
+    parts = {"state": (state,)}
+    both, late = [parts, parts], lambda: state
+    solver.own(state)
+    solver.use(other := np.zeros(4), keep=False)
+    step(other)
+    alias = state
+    step(alias)
+    yield solver.report_owned()
+print(*run(np.zeros(4)))
+"""
+    check(SCRIPT.partition("for late")[0] + ending, "1.0\n")
+
+
+@pytest.mark.parametrize(
+    ("function", "look"),
+    [("use", "solver.report()"), ("point", "ctypes.c_double.from_address(solver.address).value")],
+)
+def test_a_function_may_keep_it_only_in_a_later_call(function, look, check):
+    ending = f"""
+import ctypes
+for keep in False, False, True:
+    solver.{function}(state := np.zeros(4), keep=keep)
+    step(state)
+print({look})
+"""
+    check(SCRIPT.partition("for late")[0] + ending, "1.0\n")
+
+
+def test_a_typed_list_sees_each_write(check):
+    way = "import numba.typed; states = numba.typed.List([state]); first = numba.njit(get)"
+    check("get = lambda states: states[0][0]" + SCRIPT.format(way, "first(states)"))

@@ -4,7 +4,8 @@
  * pending. So they call no such code, and keep plain addresses. An address is in
  * `fresh` from birth until `take_fresh`, then in `taken`, and leaves when its memory is freed. Those
  * of classes that are watched apart stay in `apart` instead. An array is also in `exposed` while its
- * address may be kept somewhere, and in `numbered` once that was given as a number. The GIL guards all.
+ * address may be kept somewhere, in `uncounted` from then until its references have been accounted for,
+ * and in `numbered` once its address was given as a number. The GIL guards all.
  */
 #include "_exposure.h"
 #include "_internals.h"
@@ -15,7 +16,7 @@ typedef struct {
     size_t capacity, count;
 } Set;
 
-static Set fresh, taken, apart, exposed, numbered;
+static Set fresh, taken, apart, exposed, uncounted, numbered;
 
 static size_t home_of(const Set *set, void *address) {
     return ((uintptr_t)address * 0x9E3779B97F4A7C15u >> 32) & (set->capacity - 1);
@@ -134,11 +135,16 @@ static void mark(Set *set, PyObject *array) {
     }
 }
 
+static void mark_exposed(PyObject *array) {
+    mark(&exposed, array);
+    mark(&uncounted, array);
+}
+
 static int expose(PyObject *item) {
     if (!is_array(item)) {
         return 0;
     }
-    mark(&exposed, item);
+    mark_exposed(item);
     return 1;
 }
 
@@ -147,6 +153,7 @@ static void take_over(PyObject *item) {
     for (; item && Py_REFCNT(item) == 1 && is_array(item); item = base_of(item)) {
         if (((Array *)item)->flags & OWNS_DATA) {
             set_discard(&exposed, item);
+            set_discard(&uncounted, item);
         }
     }
 }
@@ -172,14 +179,14 @@ static Exposure exposure = {expose, enter, leave, caller};
 
 static int get_buffer(PyObject *array, Py_buffer *view, int flags) {
     if (running_author() != TESSEL) {
-        mark(&exposed, array);
+        mark_exposed(array);
     }
     return usual_buffer(array, view, flags);
 }
 
 static PyObject *get_address(PyObject *array, void *usual) {
     if (running_author() != TESSEL) {
-        mark(&exposed, array);
+        mark_exposed(array);
         mark(&numbered, array);
     }
     return get_as_usual(array, usual);
@@ -188,7 +195,7 @@ static PyObject *get_address(PyObject *array, void *usual) {
 static FastMethod usual_dlpack;
 
 static PyObject *get_dlpack(PyObject *array, PyObject *const *args, Py_ssize_t count, PyObject *names) {
-    mark(&exposed, array);
+    mark_exposed(array);
     return usual_dlpack(array, args, count, names);
 }
 
@@ -219,8 +226,18 @@ static PyObject *is_numbered(PyObject *module, PyObject *array) {
     return PyBool_FromLong(set_has(&numbered, array));
 }
 
+static int expose_itself(PyObject *array) {
+    return set_add(&exposed, array) < 0 ? -1 : set_add(&uncounted, array);
+}
+
 static PyObject *expose_again(PyObject *module, PyObject *array) {
-    return set_add(&exposed, array) < 0 ? NULL : Py_NewRef(Py_None);
+    return expose_itself(array) < 0 ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *take_uncounted(PyObject *module, PyObject *array) {
+    int was_so = set_has(&uncounted, array);
+    set_discard(&uncounted, array);
+    return PyBool_FromLong(was_so);
 }
 
 static PyObject *take_exposed(PyObject *module, PyObject *unused) {
@@ -249,6 +266,7 @@ static void free_hook(void *instance) {
     set_discard(&fresh, instance);
     set_discard(&taken, instance);
     set_discard(&exposed, instance);
+    set_discard(&uncounted, instance);
     set_discard(&numbered, instance);
     usual_free(Py_TYPE((PyObject *)instance))(instance);
 }
@@ -258,7 +276,7 @@ static PyObject *allocate_hook(PyTypeObject *cls, Py_ssize_t items) {
     /* A compiled subclass may inherit this hook without the other. */
     if (instance != NULL && cls->tp_free == free_hook &&
         (set_add(&fresh, instance) < 0 ||
-         (running_author() == LIBRARY && set_add(&exposed, instance) < 0))) {
+         (running_author() == LIBRARY && expose_itself(instance) < 0))) {
         Py_CLEAR(instance);
     }
     return instance;
@@ -394,6 +412,7 @@ static PyMethodDef functions[] = {
     {"is_exposed", is_exposed, METH_O},
     {"is_numbered", is_numbered, METH_O},
     {"expose_again", expose_again, METH_O},
+    {"take_uncounted", take_uncounted, METH_O},
     {"take_exposed", take_exposed, METH_NOARGS},
     {NULL},
 };

@@ -31,4 +31,7 @@ def is_numbered(array: object, /) -> bool:
 def take_exposed() -> list[Any]:
     """Return the living arrays that are exposed. They are then so no longer."""
 
+def take_uncounted(array: object, /) -> bool:
+    """Say whether such an array has been exposed since this was last asked."""
+
 def expose_again(array: object, /) -> None: ...

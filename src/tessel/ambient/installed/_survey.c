@@ -33,6 +33,15 @@ static Word mix(Word hash, Word word) {
     return hash ^ hash >> 29;
 }
 
+/* Return where a word is in a set that has room, or else where it belongs. */
+static Word *slot_of(const Words *set, Word word) {
+    size_t at = mix(0, word) & (set->room - 1);
+    while (set->items[at] && set->items[at] != word) {
+        at = (at + 1) & (set->room - 1);
+    }
+    return &set->items[at];
+}
+
 /* Return 1 if the word, which is not 0, was not yet in the set. */
 static int add(Words *set, Word word) {
     if (2 * set->count >= set->room) {
@@ -49,15 +58,11 @@ static int add(Words *set, Word word) {
         PyMem_RawFree(set->items);
         *set = larger;
     }
-    size_t at = mix(0, word) & (set->room - 1);
-    for (; set->items[at]; at = (at + 1) & (set->room - 1)) {
-        if (set->items[at] == word) {
-            return 0;
-        }
-    }
-    set->items[at] = word;
-    set->count++;
-    return 1;
+    Word *slot = slot_of(set, word);
+    int is_new = !*slot;
+    *slot = word;
+    set->count += is_new;
+    return is_new;
 }
 
 static PyObject *as_bytes(Words *words) {
@@ -77,13 +82,14 @@ static int traverse(PyObject *item, visitproc visit, void *context) {
 }
 
 typedef struct {
-    Words seen, found, parents;
+    Words seen, found, parents, closed_classes;
     size_t parent;
 } Walk;
 
 static int meet(PyObject *item, void *context) {
     Walk *walk = context;
-    if (is_atom(item) || PyCode_Check(item) || PyFrame_Check(item) || PyWeakref_Check(item)) {
+    if (is_atom(item) || PyCode_Check(item) || PyFrame_Check(item) || PyWeakref_Check(item) ||
+        (walk->closed_classes.count && *slot_of(&walk->closed_classes, (Word)Py_TYPE(item)))) {
         return 0;
     }
     int is_new = add(&walk->seen, (Word)item);
@@ -97,6 +103,10 @@ static PyObject *reach(PyObject *module, PyObject *args) {
     }
     Walk walk = {.parent = -1};
     int failed = 0, collects = PyGC_Disable(); /* Nothing holds what is found until the end. */
+    for (Py_ssize_t at = 0; !failed && at < PyList_GET_SIZE(fences); at++) {
+        PyObject *fence = PyList_GET_ITEM(fences, at);
+        failed = PyType_Check(fence) && add(&walk.closed_classes, (Word)fence) < 0;
+    }
     for (Py_ssize_t at = 0; !failed && at < PyList_GET_SIZE(roots); at++) {
         failed = meet(PyList_GET_ITEM(roots, at), &walk);
     }
@@ -115,6 +125,7 @@ static PyObject *reach(PyObject *module, PyObject *args) {
     if (collects) {
         PyGC_Enable();
     }
+    PyMem_RawFree(walk.closed_classes.items);
     PyMem_RawFree(walk.seen.items);
     PyMem_RawFree(walk.found.items);
     PyMem_RawFree(walk.parents.items);
@@ -275,6 +286,13 @@ static unsigned char *block_starts(Word low, Word high) {
     return bits;
 }
 
+static const Word *next_between(const Word *at, const Word *last, Word low, Word high) {
+    while (at < last && *at - low >= high - low) {
+        at++;
+    }
+    return at;
+}
+
 static PyObject *follow(PyObject *module, PyObject *args) {
     Py_buffer given;
     Py_ssize_t low, depth, largest;
@@ -293,8 +311,9 @@ static PyObject *follow(PyObject *module, PyObject *args) {
     }
     for (size_t next = 0; !failed && depth--;) {
         for (size_t end = spans.count; !failed && next < end; next += 2) {
-            for (size_t at = 0; !failed && at < spans.items[next + 1]; at++) {
-                Word word = ((Word *)spans.items[next])[at];
+            const Word *at = (Word *)spans.items[next], *last = at + spans.items[next + 1];
+            for (; !failed && (at = next_between(at, last, low, high)) < last; at++) {
+                Word word = *(volatile Word *)at; /* Another thread may have changed it. */
                 int may_start = word >= lowest && word < high &&
                                 starts[(word - low) / 128] >> (word - low) / 16 % 8 & 1;
                 size_t size = !may_start ? 0 : block_words(word, low, (Word)sbrk(0), freed);

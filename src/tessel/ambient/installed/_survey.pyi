@@ -1,7 +1,10 @@
 from typing import Any
 
 def reach(roots: list[Any], fences: list[Any], /) -> tuple[list[Any], bytes]:
-    """Return the objects that the roots lead to, nearest first, and the index of each's holder."""
+    """Return the objects that the roots lead to, nearest first, and the index of each's holder.
+
+    A class among the fences stands for its instances too.
+    """
 
 def marks(objects: list[Any], /) -> bytes:
     """Return a word for each object, which stands for what it holds."""

@@ -101,6 +101,11 @@ def used_by(packages: Iterable[str]) -> set[str]:
     return set(found)
 
 
+def modules() -> dict[str, list[Any]]:
+    """Return all that are loaded, by package."""
+    return _modules(len(sys.modules))
+
+
 @functools.lru_cache(maxsize=1)
 def _modules(count: int) -> dict[str, list[Any]]:
     found: dict[str, list[Any]] = {}

@@ -93,6 +93,9 @@ _PYTHONS_CLASSES = frozenset(map(id, (*vars(builtins).values(), *vars(types).val
 _OS_WRAPPERS = "tessel.script.files.hooks"
 _FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.BuiltinFunctionType
 _watched: dict[int, weakref.ref[Any]] = {}
+#: The package and name of each installed function and class that the script has used.
+libraries_used: set[tuple[str, str]] = set()
+_name_of = vars(type)["__qualname__"].__get__
 
 
 def of_class(cls: type) -> int:
@@ -103,6 +106,7 @@ def of_class(cls: type) -> int:
         kind |= KEEPS_FUTURES | JOINS
     elif _is_foreign_class(cls):
         kind |= FOREIGN
+        libraries_used.add((containers.module_of(cls).partition(".")[0], _name_of(cls)))
     if cls is list or cls is tuple:
         kind |= SEQUENCE | JOINS
     return kind | JOINS if cls is int else kind
@@ -143,7 +147,9 @@ def of_callable(function: Any) -> int:
     is_wrapper = cls is _FUNCTION and function.__closure__ is not None
     paths = TEXT if is_wrapper or may_open_files(function) else 0
     takes_functions = package == "numba" or applying.is_applier(function)
-    foreign = FOREIGN if _is_foreign(function, package) else 0
+    if foreign := FOREIGN if _is_foreign(function, package) else 0:
+        name = _name_of(function) if issubclass(cls, type) else function.__qualname__
+        libraries_used.add((package, name))
     return _LIBRARY | paths | foreign | (DEFINITION if takes_functions else 0)
 
 

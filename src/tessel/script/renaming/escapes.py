@@ -7,7 +7,7 @@ an array's address; see `script.renaming.addresses`. All are looked for as an ob
 
 import contextlib
 import sys
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from typing import Any
 
 import numpy as np
@@ -17,7 +17,7 @@ from tessel.ambient.installed.wholeness import is_opaque
 from tessel.script import _births, native
 from tessel.script.renaming import addresses, pointers
 from tessel.script.renaming.census import census, owner_of
-from tessel.script.renaming.memory import is_array
+from tessel.script.renaming.memory import Block, is_array
 from tessel.script.sites import Site
 from tessel.values import hooks
 from tessel.values.garbage import TRIALS, confirmed
@@ -26,8 +26,8 @@ from tessel.values.members import has_lent_its_dict
 _BUFFER_REFERENCES = 3  # The array's, and two while they are being counted.
 
 
-def has_escapes(site: Site, members: list[object], blocks: Container[int]) -> bool:
-    """`blocks` has the ids of the owners of memory that is being written already."""
+def has_escapes(site: Site, members: list[object], blocks: Mapping[int, Block]) -> bool:
+    """`blocks` has the memory that is being written already, by the id of its owner."""
     pointers.thaw()
     if site.has_escapes or any(map(_is_over_a_file, members)):
         return True
@@ -37,7 +37,7 @@ def has_escapes(site: Site, members: list[object], blocks: Container[int]) -> bo
     if LIBRARIES and any(hooks.is_within_reach(_plain(array)) for array in arrays):
         return True
     site.has_escapes = confirmed(lambda: _has_pointers(members, arrays))
-    if site.has_escapes or not confirmed(lambda: addresses.are_kept(arrays, members)):
+    if site.has_escapes or not confirmed(lambda: addresses.are_kept(arrays, members, blocks)):
         return site.has_escapes
     site.advise_if_repeated(
         f"calls of {site.name} wait, since compiled code may keep the address of an array that"
