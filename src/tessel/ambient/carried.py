@@ -8,7 +8,7 @@ import ctypes
 import mmap
 import time
 
-from tessel.ambient import compiled, heap, keepers
+from tessel.ambient import compiled, heap, keepers, threads
 from tessel.ambient.memory import is_there
 from tessel.values import caches, origin
 from tessel.values.residue import State, Variable
@@ -29,7 +29,7 @@ class Carried:
         self.ran: list[str] = []  #: Those whose code the last task has run.
         #: Whether the next task is to leave its residue here, and whether the last one has.
         self.keeps = self.has_kept = False
-        self._descriptors = 0
+        self._descriptors, self._threads = 0, set[int]()  # As the running task began.
         self._names: dict[tuple[int, compiled.Library], bool] = {}  # By a program's id.
         self._is_marked, self._began = False, 0.0  # That time is 0 between tasks.
         compiled.on_load.append(self._on_load)
@@ -51,6 +51,7 @@ class Carried:
             if library.is_followed:
                 library.memory.mark()
         self._is_marked, self._descriptors = True, compiled.count_descriptors()
+        self._threads = threads.other_threads()
         for each in compiled.LIBRARIES:
             self._give(each)
         for library in compiled.followed():
@@ -74,7 +75,9 @@ class Carried:
         for library in filter(used.__contains__, compiled.followed()):
             is_changed = any(variable.holder == library.name for variable in look.state)
             has_files = descriptors > (self._descriptors or library.descriptors)
-            if (has_files and is_changed) or (has_files and library.has_units):
+            older = self._threads | library.older_threads
+            has_threads = library.has_threads and threads.other_threads() - older
+            if ((has_files or has_threads) and is_changed) or (has_files and library.has_units):
                 look.state[Variable(library.name, "")] = keepers.stranded()
         if look.state and not self.has_kept:
             limit = time.thread_time() + _FREE_SECONDS + _SHARE_OF_TASK * seconds

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import ModuleType
 from typing import Any
 
-from tessel.ambient import elf, heap, loader, patches, runtimes, variables
+from tessel.ambient import elf, heap, loader, patches, runtimes, threads, variables
 from tessel.ambient.memory import Change, Memory
 from tessel.values import after_import, origin
 from tessel.values.modules import is_user_file
@@ -72,6 +72,7 @@ class Loaded(Library):
         self.sets_variables = not variables.SETTERS.isdisjoint(file.imports)
         self.has_threads = any(map(_STARTS_THREAD.search, file.imports))
         self.descriptors = count_descriptors()  #: How many were open once it had loaded.
+        self.older_threads = threads.other_threads()
         first = base + min((start for start, _ in file.code), default=0) & -heap.PAGE
         end = base + max(map(sum, file.code), default=0)
         self.code = range(first, end, heap.PAGE)  #: Its pages.

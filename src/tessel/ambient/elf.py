@@ -7,7 +7,8 @@ from typing import NamedTuple
 _SECTION, _SYMBOL = struct.Struct("=IIQQQQIIQQ"), struct.Struct("=IBBHQQ")
 _RELOCATION = struct.Struct("=QQq")
 _SYMBOLS, _RELOCATIONS, _NO_BITS, _DYNAMIC_SYMBOLS = 2, 4, 8, 11  # Kinds of section.
-_OBJECT = 1  # A kind of symbol.
+_DYNAMIC, _NEEDED = 6, 1  # A kind of section, and of its entries.
+_OBJECT, _THREADS_OBJECT = 1, 6  # Kinds of symbol.
 _OF_CODE, _OF_THREAD = 4, 0x400  # Flags of sections.
 _DATA = (".data", ".bss", ".ldata", ".lbss")
 
@@ -17,13 +18,15 @@ class File(NamedTuple):
     variables: list[tuple[str, int, int]]  #: Name, address and size. A stripped file has few.
     exports: set[str]
     imports: set[str]
-    thread_data: bytearray  #: What each thread's own variables start as.
+    thread_sections: list[tuple[int, int, bool]]  #: What each thread's own variables start as.
+    thread_variables: list[tuple[str, int, int]]  #: Name, offset and size.
     code: list[tuple[int, int]]  #: The address and size of each section.
     slots: list[tuple[str, int]]  #: Imported names, each with where the loader puts its address.
+    needed: list[str]  #: The libraries that are loaded with it.
 
 
 def read(path: str) -> File:
-    found = File([], [], set(), set(), bytearray(), [], [])
+    found = File([], [], set(), set(), [], [], [], [], [])
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
         start, count, names = struct.unpack_from("=Q12xHH", data, 40)
         headers = list(_SECTION.iter_unpack(data[start : start + count * _SECTION.size]))
@@ -33,12 +36,12 @@ def read(path: str) -> File:
             return data[offset : data.find(b"\0", offset)].decode(errors="replace")
 
         holding = {at for at, header in enumerate(headers) if text(names, header[0]) in _DATA}
-        first = next((header[3] for header in headers if header[2] & _OF_THREAD), 0)
         for at, (_, kind, flags, address, offset, size, strings, *_) in enumerate(headers):
             if flags & _OF_THREAD:
-                found.thread_data.extend(bytes(address - first - len(found.thread_data)))
-                is_blank = kind == _NO_BITS
-                found.thread_data.extend(bytes(size) if is_blank else data[offset : offset + size])
+                found.thread_sections.append((address, size, kind == _NO_BITS))
+            elif kind == _DYNAMIC:
+                entries = struct.iter_unpack("=qQ", data[offset : offset + size])
+                found.needed.extend(text(strings, name) for tag, name in entries if tag == _NEEDED)
             elif at in holding:
                 found.sections.append((address, size, kind == _NO_BITS))
             elif flags & _OF_CODE:
@@ -53,6 +56,8 @@ def read(path: str) -> File:
                 for name, info, _, home, *span in _SYMBOL.iter_unpack(data[offset : offset + size]):
                     if info & 15 == _OBJECT and home in holding:
                         found.variables.append((text(strings, name), span[0], span[1]))
+                    elif info & 15 == _THREADS_OBJECT and home:
+                        found.thread_variables.append((text(strings, name), span[0], span[1]))
                     if kind == _DYNAMIC_SYMBOLS:
                         (found.exports if home else found.imports).add(text(strings, name))
     return found

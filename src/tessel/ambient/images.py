@@ -15,7 +15,7 @@ from xxhash import xxh3_64_intdigest as hash64
 
 from tessel.ambient import _blocks, heap, loader
 from tessel.ambient.heap import Heap
-from tessel.ambient.memory import OF_THREAD, STATIC, Change, Memory, Part, changes_in
+from tessel.ambient.memory import OF_OTHER_THREAD, Change, Memory, Part, changes_in
 from tessel.values import pieces
 from tessel.values.residue import NOWHERE, Piece, Pieces, Value
 
@@ -66,6 +66,8 @@ class Reader:
             if target := targets[word]:
                 words[at] = token = hash64(repr(target).encode()) | 2**63
                 links[token], changed[first + 2 * at : first + 2 * at + 2] = target, True
+        if change.part == OF_OTHER_THREAD:
+            links[hash64(change.part.encode())] = NOWHERE, 0
         self.has_pointers |= bool(links)
         return pieces.pack(cells, changed, dict(sorted(links.items())))
 
@@ -110,22 +112,22 @@ class Writer:
     def write(self, values: dict[str, Value]) -> bool:
         """Return False, with nothing changed, if this process lacks what a pointer leads to."""
         found = {key: piece for v in values.values() for key, piece in (v.pieces or {}).items()}
+        found = {key: piece for key, piece in found.items() if key[0] != OF_OTHER_THREAD}
         sizes = {part: int(piece.data) for (part, at), piece in found.items() if at == _SIZE}
         starts = {NOWHERE: 0} | {_LIBRARY + name: base for name, base in loader.bases().items()}
         named = {part for part, _ in found}.union(
             target for piece in found.values() for target, _ in piece.links.values()
         )
-        older = named - starts.keys() - sizes.keys()
-        if not older <= {STATIC, OF_THREAD, *self._memory.blocks}:
+        older = {p: self._memory.start_of(p) for p in named - starts.keys() - sizes.keys()}
+        if not all(older.values()):
             return False
         while self.displaced:
             for address, old in self.displaced.popitem()[1]:
                 ctypes.memmove(address, old, len(old))
-        starts |= {part: self._memory.start_of(part) for part in older}
-        starts |= dict(self._allocate(sizes))
+        starts |= older | dict(self._allocate(sizes))
         for variable, value in values.items():
             for (part, offset), piece in (value.pieces or {}).items():
-                if offset != _SIZE:
+                if offset != _SIZE and part != OF_OTHER_THREAD:
                     old = _put(starts[part] + offset, piece, starts)
                     self.displaced[variable] += [(starts[part] + offset, old)] * (part in older)
         return True

@@ -7,13 +7,16 @@ from bisect import bisect_right
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tessel.ambient import _blocks, elf, heap, runtimes
+from tessel.ambient import _blocks, elf, heap
 from tessel.ambient.heap import PAGE, Heap
+from tessel.ambient.threads import Threads
 
 #: Variables that the makers of extension modules add.
 _BOOKKEEPING = re.compile(r"__pyx_(?!v_)|.*(pybind11|nanobind|f2py_|_parser\b)")
 SPAN = 2**16  #: No change is larger.
 STATIC, OF_THREAD = "static", "thread"  #: Parts. Each block is one too.
+#: The part of a thread that no other process has; and how those of OpenMP's begin, before the rank.
+OF_OTHER_THREAD, _OF_RANK = "other thread", "thread "
 _THREADS_VARIABLES = "its thread's variables"
 _libc = ctypes.PyDLL(None)
 
@@ -38,7 +41,8 @@ class Part(NamedTuple):
 class Memory:
     def __init__(self, file: elf.File, base: int, entry: int, *, is_module: bool) -> None:
         """`entry` is the loader's for the library."""
-        self.base, self._file, self._entry, self._is_module = base, file, entry, is_module
+        self.base, self._file, self._is_module = base, file, is_module
+        self._threads, self._new_thread = Threads(entry), _new_threads_data(file, base)
         # An extension module also counts references and caches objects, so only names count there.
         cuts = {start & -4: None if is_module else f"{start:#x}" for start, _, _ in file.sections}
         for _, start, size in file.variables:
@@ -49,6 +53,8 @@ class Memory:
                 cuts[start & -4], self._sizes[name] = name, (base + start, size)
         self._cuts = sorted(cuts)
         self._names = [cuts[start] for start in self._cuts]
+        named = (span for name, *span in file.thread_variables if not _BOOKKEEPING.match(name))
+        self._thread_spans = [slice(start, start + size) for start, size in named]
         self.mark()
 
     def mark(self) -> None:
@@ -56,8 +62,8 @@ class Memory:
         self._fresh = dict(self._spans())
         self.blocks: dict[str, Part] = {}  #: Those that were there, by a name that any process has.
         self._thread = b""
-        if self._file.thread_data and not self._is_module:
-            self._thread = ctypes.string_at(self.start_of(OF_THREAD), len(self._file.thread_data))
+        if self._new_thread:
+            self._thread = ctypes.string_at(self._threads.own(), len(self._new_thread))
         seen: set[int] = set()
         with Heap() as blocks:
             for root in self._static_changes({}, blocks):
@@ -67,9 +73,12 @@ class Memory:
                     self.blocks[f"{root.offset}.{index}"] = Part(root.variable, start, data)
 
     def start_of(self, part: str) -> int:
+        """Return 0 if this process cannot have it."""
         if part == OF_THREAD:
-            return runtimes.thread_variables(self._entry)
-        return self.base if part == STATIC else self.blocks[part].start
+            return self._threads.own()
+        if part.startswith(_OF_RANK):
+            return self._threads.of_rank(int(part.removeprefix(_OF_RANK)))
+        return self.blocks[part].start if part in self.blocks else self.base * (part == STATIC)
 
     def extent_of(self, variable: str) -> tuple[int, int]:
         """Return the address and size of a variable that has a name."""
@@ -84,11 +93,11 @@ class Memory:
     def changes(self, blocks: Heap) -> Iterator[Change]:
         """Yield those to all that was there at the mark, and still is."""
         yield from self._static_changes(self._fresh, blocks)
-        parts = {name: part for name, part in self.blocks.items() if is_there(part, blocks)}
+        for name, part in self.blocks.items():
+            if is_there(part, blocks):
+                yield from changes_in(name, part, blocks)
         if self._thread:
-            parts[OF_THREAD] = Part(_THREADS_VARIABLES, self.start_of(OF_THREAD), self._thread)
-        for name, part in parts.items():
-            yield from changes_in(name, part, blocks)
+            yield from self._thread_changes(blocks)
 
     def reach(self) -> list[tuple[int, int]]:
         """Return the memory that its code can get at with no argument: its own, and each address
@@ -98,16 +107,9 @@ class Memory:
         seen: set[int] = set()
         with Heap() as blocks:
             pieces = [(self.base + start, data) for start, data in self._spans()]
-            pieces += (
-                [
-                    (
-                        self.start_of(OF_THREAD),
-                        blocks.read(self.start_of(OF_THREAD), len(self._thread)),
-                    )
-                ]
-                if self._thread
-                else []
-            )
+            if self._thread:
+                starts = self._threads.own(), *self._threads.others(blocks).values()
+                pieces += ((start, blocks.read(start, len(self._thread))) for start in starts)
             for start, data in pieces:  # The list grows as it is read.
                 for word in heap.addresses_in(start, data):
                     spans.append((word, word + 1))
@@ -116,6 +118,16 @@ class Memory:
                         spans.append((block.start, block.start + block.size))
                         pieces.append((block.start, blocks.read(block.start, block.size)))
         return spans
+
+    def _thread_changes(self, blocks: Heap) -> Iterator[Change]:
+        spans = self._thread_spans if self._is_module else [slice(None)]
+        for thread, start in {0: self._threads.own(), **self._threads.others(blocks)}.items():
+            old = self._new_thread if thread else self._thread
+            new = blocks.read(start, len(old)) or old
+            if any(new[span] != old[span] for span in spans):
+                rank = thread and self._threads.rank_of(thread)
+                name = {0: OF_THREAD, None: OF_OTHER_THREAD}.get(rank, f"{_OF_RANK}{rank}")
+                yield from changes_in(name, Part(_THREADS_VARIABLES, start, old), blocks)
 
     def _static_changes(self, fresh: dict[int, bytes], blocks: Heap) -> Iterator[Change]:
         for start, now in self._spans():
@@ -152,6 +164,14 @@ class Memory:
         if not heap.HIGH <= word < heap.HIGHEST or 0 <= word - self.base < self._cuts[-1]:
             return False
         return blocks.is_object(word) or not (blocks.block_at(word) or blocks.foreign_size(word))
+
+
+def _new_threads_data(file: elf.File, base: int) -> bytes:
+    data = b""
+    for start, size, is_blank in file.thread_sections:
+        data = data.ljust(start - file.thread_sections[0][0], b"\0")
+        data += bytes(size) if is_blank else ctypes.string_at(base + start, size)
+    return data
 
 
 def is_there(part: Part, blocks: Heap) -> bool:

@@ -5,23 +5,22 @@ The rest of those libraries changes all the time, so each part is read through t
 
 import ctypes
 import functools
+import itertools
 import struct
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from tessel.ambient import loader
+from tessel.ambient import _units, loader
 
 #: Functions that draw from a generator of the C library, and those that seed it.
 RAND = {"rand", "random"}, {"srand", "srandom", "initstate"}
 RAND48 = {"drand48", "lrand48", "mrand48"}, {"srand48", "seed48", "lcong48"}
 FORTRAN_OPENS = {"_gfortran_st_open", "_gfortran_st_read"}
+_FORTRAN_STATEMENTS = {*FORTRAN_OPENS, "_gfortran_st_write"}
 _FORTRAN_SEEDERS = {f"_gfortran_random_{name}" for name in ("seed_i4", "seed_i8", "init")}
 _Seeder, _SEED_BYTES = ctypes.CFUNCTYPE(None, *[ctypes.c_void_p] * 3), 4 * 64
-#: Asking for one takes 0.3 us at each call. A `newunit` shows in the variable that holds it.
-_UNITS = [unit for unit in range(1, 100) if unit not in (5, 6)]
 _libc = ctypes.PyDLL(None)
-_locate, _TLS_NUMBER = _libc["__tls_get_addr"], 9
-_libc.initstate.restype = _libc.seed48.restype = _locate.restype = ctypes.c_void_p
+_libc.initstate.restype = _libc.seed48.restype = ctypes.c_void_p
 
 
 class Part(NamedTuple):
@@ -40,15 +39,8 @@ def used_by(path: str, slots: dict[str, int]) -> Iterator[Part]:
     # Before version 9, arrays were otherwise.
     if is_random and hasattr(handle := ctypes.PyDLL(path), "_gfortran_random_init"):
         yield _fortrans.join(handle, slots)
-    if imports & FORTRAN_OPENS and hasattr(handle := ctypes.PyDLL(path), "_gfortran_fnum_i4"):
-        yield _fortran_units(handle)
-
-
-def thread_variables(entry: int) -> int:
-    """Return the address of this thread's own. `entry` is the loader's for a library."""
-    index = (ctypes.c_size_t * 2)()  # The library's number, and an offset.
-    _libc.dlinfo(ctypes.c_void_p(entry), _TLS_NUMBER, index)
-    return int(_locate(index))
+    if imports & _FORTRAN_STATEMENTS and hasattr(handle := ctypes.PyDLL(path), "_gfortran_fnum_i4"):
+        yield _fortran_units.join(handle, slots)
 
 
 def _rand(new: bytes = b"") -> bytes:
@@ -78,7 +70,7 @@ class _FortranGenerator:
         self._seed = handle["_gfortran_random_seed_i4"]
         for name in slots.keys() & _FORTRAN_SEEDERS:
             self._hooks.append(hook := _Seeder(functools.partial(self._on_seed, handle[name])))
-            loader.redirect(slots[name], ctypes.cast(hook, ctypes.c_void_p).value or 0)
+            loader.redirect(slots[name], _address_of(hook))
         return Part("Fortran's generator", self._read, self._reset, self._write)
 
     def _on_seed(self, function: Any, first: int | None, put: int | None, get: int | None) -> None:
@@ -112,20 +104,40 @@ def _array_of(seed: Any) -> bytes:
 _fortrans = _FortranGenerator()
 
 
-def _fortran_units(handle: ctypes.PyDLL) -> Part:
-    descriptor, position = handle["_gfortran_fnum_i4"], handle["_gfortran_ftell"]
-    numbers = [struct.pack("i", unit) for unit in _UNITS]
+class _FortranUnits:
+    def __init__(self) -> None:
+        self._runtimes: dict[int, ctypes.PyDLL] = {}  # By the address of a function of each.
+        self._numbers: set[bytes] = set()  # Of the units that may be open.
 
-    def read() -> bytes:
-        opened = (number for number in numbers if descriptor(number) >= 0)
-        return b"".join(number + struct.pack("i", position(number)) for number in opened)
+    def join(self, handle: ctypes.PyDLL, slots: dict[str, int]) -> Part:
+        self._runtimes[_address_of(handle._gfortran_fnum_i4)] = handle
+        for name in slots.keys() & _FORTRAN_STATEMENTS:
+            hook = _units.hook_for(_address_of(handle[name]), name.endswith("open"))
+            loader.redirect(slots[name], hook)
+        return Part("Fortran's open units", self._read, self._close)
 
-    def close() -> None:
-        for number in (number for number in numbers if descriptor(number) >= 0):
+    def _opened(self) -> list[tuple[bytes, ctypes.PyDLL]]:
+        self._numbers.update(number for (number,) in struct.iter_unpack("4s", _units.take()))
+        pairs = itertools.product(sorted(self._numbers), self._runtimes.values())
+        found = [(number, each) for number, each in pairs if each._gfortran_fnum_i4(number) >= 0]
+        self._numbers = {number for number, _ in found}
+        return found
+
+    def _read(self) -> bytes:
+        opened = self._opened()
+        return b"".join(n + struct.pack("i", runtime._gfortran_ftell(n)) for n, runtime in opened)
+
+    def _close(self) -> None:
+        for number, runtime in self._opened():
             statement = ctypes.create_string_buffer(bytes(4) + number, 256)  # Flags, unit, nothing.
-            handle["_gfortran_st_close"](statement)
+            runtime._gfortran_st_close(statement)
 
-    return Part("Fortran's open units", read, close)
+
+_fortran_units = _FortranUnits()
+
+
+def _address_of(function: Any) -> int:
+    return ctypes.cast(function, ctypes.c_void_p).value or 0
 
 
 C_GENERATORS = (
