@@ -34,7 +34,32 @@ LIBRARIES = {
         settings = Settings()
         value = settings.value
     """,
+    "closure": """
+        def loader():
+            found = None
+            def load(path="settings"):
+                nonlocal found
+                found = found or open(path).read()
+                import colorsys
+                return found
+            return load
+        value = loader()
+    """,
+    "compiled": """
+        import ctypes
+        def value(): return chr(ctypes.CDLL(__file__ + ".so").get(b"settings", 1))
+    """,
 }
+READERS = {
+    "python": 'def value(): return open("settings").read()',
+    "c": LIBRARIES["compiled"].replace("1", "0"),
+}
+BUILD = """
+CODE = b'''#include <stdio.h>
+int get(char *p, int keeps) { static int v; return v = v && keeps ? v : getc(fopen(p, "r")); }'''
+if not os.path.exists(library := "site-packages/climate.py.so"):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=CODE, check=True)
+"""
 MEMBER = """
 sys.path.append(os.path.abspath("site-packages"))
 @task
@@ -46,9 +71,10 @@ ENSEMBLE = "print(set(sync([member(m) for m in range(40)])))\n"
 
 
 def files_of(library, source):
+    text = (LIBRARIES | READERS)[library]
     return {
-        SCRIPT: with_imports(source),
-        "site-packages/climate.py": LIBRARIES[library],
+        SCRIPT: with_imports(BUILD * ("ctypes" in text) + source),
+        "site-packages/climate.py": text,
         "settings": "1",
     }
 
@@ -65,8 +91,8 @@ AT_THE_TOP = MEMBER.replace("    import climate\n", "").replace("@task", "import
 
 @pytest.mark.parametrize(
     ("library", "member"),
-    [("import", MEMBER), ("global", AT_THE_TOP)],
-    ids=["in-the-task", "later"],
+    [("import", MEMBER), ("global", AT_THE_TOP), ("closure", MEMBER), ("compiled", MEMBER)],
+    ids=["in-the-task", "later", "closure", "compiled"],
 )
 def test_it_changes_between_runs(library, member, cluster, tmp_path):
     write_files(tmp_path, files_of(library, member + ENSEMBLE))
@@ -88,11 +114,31 @@ def test_a_matplotlibrc_changes_between_runs(top, cluster, tmp_path):
         write_files(tmp_path, {"matplotlibrc": f"font.size: {size + 1}"})
 
 
-def test_a_change_that_the_library_would_miss_is_refused(cluster, tmp_path):
+@pytest.mark.parametrize("library", ["global", "closure", "compiled"])
+def test_a_change_that_the_library_would_miss_is_refused(library, cluster, tmp_path):
     source = MEMBER + ENSEMBLE + 'Path("settings").write_text("2")\n' + ENSEMBLE
-    write_files(tmp_path, files_of("global", source))
+    write_files(tmp_path, files_of(library, source))
     outcome = cluster.runner.run(tmp_path)
     assert outcome.stdout == "{'1'}\n" and "reads settings only once" in outcome.stderr, outcome
+
+
+@pytest.mark.parametrize("library", READERS)
+@pytest.mark.parametrize("call", ["member(m)", "sync(member(m))"])
+def test_one_that_each_call_reads_anew_may_change(library, call, cluster, tmp_path):
+    loop = f'print([(Path("settings").write_text(str(m)), {call}) for m in range(10)])'
+    outcomes = run_with_oracle(cluster.runner, tmp_path, files_of(library, MEMBER + loop))
+    assert_same(*outcomes)
+    assert not any("in order" in outcome.stderr for outcome in outcomes)
+
+
+def test_an_edit_of_one_members_input_runs_only_that_member(cluster, tmp_path):
+    source = '@task\ndef member(m): return int(np.loadtxt(f"in{m}"))\n' + ENSEMBLE
+    write_files(tmp_path, {SCRIPT: with_imports(source)} | {f"in{m}": "1" for m in range(40)})
+    assert cluster.runner.run(tmp_path, options=["--reuse"]).stdout == "{1}\n"
+    write_files(tmp_path, {"in0": "2"})
+    for count in 1, 0:
+        outcome = cluster.runner.run(tmp_path, options=["--reuse"])
+        assert (outcome.stdout, outcome.report["executed"]) == ("{1, 2}\n", count), outcome
 
 
 @pytest.mark.parametrize("variable", ["PYTHONPATH", "UNUSED"])

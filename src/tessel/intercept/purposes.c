@@ -7,10 +7,9 @@
  */
 #include "view.h"
 
-#include <ctype.h>
 #include <link.h>
 
-enum { CHOSEN = 'N' }; /* An event. */
+enum { READ_BY_COMPILED = 'N' }; /* An event. */
 
 #define WEAK __attribute__((weak))
 WEAK int Py_IsInitialized(void), PyGILState_Ensure(void), PyFrame_GetLasti(void *);
@@ -79,52 +78,17 @@ static bool is_undeclared(const Place *place) {
     return place->side != OUTSIDE && !(place->flags & (DECLARED | REMOVED));
 }
 
-/* Takes a caller and a name. Says whether that is an installed library which has it as a constant. */
-static int find_constant(struct dl_phdr_info *loaded, size_t size, void *context) {
-    const Pair *wanted = context;
-    if (!find_code_of_both(loaded, size, &(Pair){wanted->one}))
-        return 0;
-    Place library;
-    if (*loaded->dlpi_name != '/' || resolve(&library, AT_FDCWD, loaded->dlpi_name, FOLLOW) < 0 ||
-        (library.side != OUTSIDE && !strstr(loaded->dlpi_name, "-packages/")))
-        return -1;
-    for (int at = 0; at < loaded->dlpi_phnum; at++) {
-        const ElfW(Phdr) *part = &loaded->dlpi_phdr[at];
-        const char *text = (char *)loaded->dlpi_addr + part->p_vaddr, *end = text + part->p_filesz;
-        while (part->p_type == PT_LOAD && part->p_flags & PF_R && ++text < end &&
-               (text = memmem(text, end - text, wanted->other, strlen(wanted->other) + 1)))
-            if (!isgraph((unsigned char)text[-1]) || text[-1] == '/')
-                return 1;
-    }
-    return -1;
-}
-
-static bool is_text(const char *path) {
-    char start[256];
-    long length = read_start(path, start, sizeof start);
-    return length > 0 && !memchr(start, 0, length);
-}
-
-/* A library's own settings. A bare word, such as "data", is among its constants by chance. */
-static bool is_librarys_choice(const Place *place, const void *caller) {
-    const char *name = basename(place->name);
-    return S_ISREG(place->status.st_mode) && place->status.st_size <= 1 << 20 &&
-           (strchr(name, '.') || memmem(name, strlen(name) + 1, "rc", 3)) &&
-           !is_beside(PyEval_GetFrame, caller) && is_text(place->path) &&
-           dl_iterate_phdr(find_constant, &(Pair){caller, name}) > 0;
-}
-
 void note_reader(const Place *place, const void *caller) {
     if (has_no_view && place->path && *place->path)
         tell_listener(FIRST_READ, place, caller);
-    if (!listener || !is_undeclared(place) || place->flags & (READ | WRITTEN) ||
+    if (!listener || !is_undeclared(place) || place->flags & WRITTEN ||
         S_ISDIR(place->status.st_mode))
         return;
-    tell_listener(FIRST_READ, place, caller);
-    int error = errno;
-    if (is_librarys_choice(place, caller))
-        count_event(CHOSEN, place->name);
-    errno = error;
+    bool is_pythons = is_beside(PyEval_GetFrame, caller);
+    if (is_pythons || !(place->flags & READ))
+        tell_listener(FIRST_READ, place, caller);
+    if (!is_pythons)
+        count_event(READ_BY_COMPILED, place->name);
 }
 
 void note_maker(const Place *place, const void *caller) {

@@ -38,6 +38,26 @@ class Old(IntEnum):
     PERMISSIONS = 5  #: It left a file of this `mode`. If not 0, that holds if the last writer did.
 
 
+class Keeping(msgspec.Struct, array_like=True, omit_defaults=True):
+    """The files that libraries may have kept; see `worker.files.read_once`."""
+
+    own: list[bytes] = []  #: Encoded `Reading`s: the call's,
+    inherited: list[bytes] = []  #: and those of earlier calls in its process.
+    #: Readers that have read a file again, with its name, or with none if they did so for all.
+    repeated: list[tuple[int, bytes]] = []
+    is_long: bool = False  #: Whether a trial of the call would be dear.
+    is_spoilt: bool = False  #: A trial's first run has left its process unfit for this one.
+    #: These two are the script's orders. The call may inherit only from others of this group.
+    group: int = 0
+    is_trial: bool = False  #: It is to run twice in one process. The second run counts.
+
+
+class Reading(msgspec.Struct, array_like=True, frozen=True):
+    reader: int  #: A digest of the code that read the file.
+    name: bytes
+    sight: Sight
+
+
 class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     name: bytes
     sight: Sight  #: With a digest, if it is a folder that the task listed.
@@ -60,8 +80,8 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     locks: list[Lock] | None = None
     #: The task only added to the file, and asked for its size. MISSING if it may as well be new.
     is_of_size: bool = False
-    is_kept: bool = False  #: A library read it, and will not again; see `worker.files.read_once`.
-    is_of_import: bool = False  #: The same, before the node's workers began.
+    keeping: Keeping | None = None  #: If this says nothing else. It is then the last read.
+    is_of_import: bool = False  #: A library read it before the node's workers began.
     time_ns: int | None = None  #: The file's, if the task may have read that.
     program: str = ""  #: If this only says that the task ran one that could not be followed.
     twins: list[bytes] = []  #: If this only says that the task linked a file: all its names.
@@ -100,7 +120,8 @@ class Write(msgspec.Struct, array_like=True, gc=False):
 
 
 _decode = msgspec.msgpack.Decoder(tuple[list[Read], list[Write]]).decode
-_encode = msgspec.msgpack.Encoder().encode
+encode = msgspec.msgpack.Encoder().encode
+decode_reading = msgspec.msgpack.Decoder(Reading).decode
 
 
 def name_of(path: str) -> bytes:
@@ -166,7 +187,7 @@ class Uses:
         return sum(write.size for write in self.writes)
 
     def dump(self, report: bytes = b"") -> Sequence[Buffer]:
-        index = _encode((self.reads, self.writes))
+        index = encode((self.reads, self.writes))
         end = index + _FOOTER.pack(len(report), len(index), _MAGIC)
         took = any(read.was_given or read.given_names for read in self.reads)
         tag = tags.USED | tags.WROTE * bool(self.writes) | tags.TOOK * took

@@ -45,6 +45,7 @@ from tessel.wire.work import SCRATCH_FOLDER, SCRATCH_MARK, Body, Call, Kind, Set
 from tessel.worker import failures
 from tessel.worker.arguments import Arguments
 from tessel.worker.defaults import Defaults
+from tessel.worker.files.read_once import READ_ONCE, orders_for
 from tessel.worker.files.sandbox import Sandbox
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
@@ -111,12 +112,18 @@ class Executor:
         may_start: Callable[[int], bool],
     ) -> tuple[list[float], bool]:
         """Run calls in order. Return each started one's seconds, and whether the last failed."""
-        if body.starts and self._residue.is_repeated(body, inputs):
-            self._guest.carried.keeps, spare = True, outputs.spare()
+        is_repeated, is_trial = bool(body.starts) and self._residue.is_repeated(body, inputs), False
+        if body.given:
+            with self._view.table:
+                is_trial = orders_for(body.calls[0], body, inputs).is_trial
+        if is_repeated or is_trial:
+            self._guest.carried.keeps, spare = is_repeated, outputs.spare()
             try:
                 self._run(replace(body, calls=body.calls[:1]), inputs, spare, lambda _: True)
             finally:
                 spare.abandon()
+            if is_trial and self.is_spent:
+                READ_ONCE.spoil()
         return self._run(body, inputs, outputs, may_start)
 
     def _run(
@@ -134,7 +141,8 @@ class Executor:
         failed, passable = False, None
         try:
             for index, call in enumerate(calls):
-                if failed or self.is_spent or self._sandbox.must_stop or not may_start(index):
+                is_spent = index and self.is_spent
+                if failed or is_spent or self._sandbox.must_stop or not may_start(index):
                     break
                 self._residue.entries.ticket = call.ticket
                 if body.starts or body.remade:

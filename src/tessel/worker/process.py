@@ -78,6 +78,7 @@ class Worker:
                 self._screen_interrupts()  # A task may have set the handler anew.
                 # A killed shell's programs may live on, and must not meet the next attempt's files.
                 is_doubtful = isinstance(news, Finished) and news.outcome.is_doubtful
+                READ_ONCE.review()
                 is_spent = self._executor.is_spent or READ_ONCE.is_spent
                 with self._lock:
                     self._channel.send(*[Spent()] * (is_spent or is_doubtful), news)

@@ -18,6 +18,7 @@ from typing import Any
 from weakref import WeakSet
 
 from tessel.values import errors
+from tessel.worker.files.read_once import READ_ONCE
 from tessel.worker.files.view import View
 from tessel.worker.late_writes import LATE_WRITES
 from tessel.worker.patience import GRACE_SECONDS, Patience
@@ -77,6 +78,7 @@ class Stragglers:
                 " stop it there, or start it in the script"
             )
         for pid in helpers:
+            READ_ONCE.has_helpers |= name_of(pid) != _TRACER
             LATE_WRITES.watch(self._view, task, name_of(pid), pid)
 
     def await_joined(self, task: str) -> bool:

@@ -1,19 +1,21 @@
 #: Correct scripts that are refused
 #: A library in a task reads a file only once, and that file then changes. Write it before the first call.
 #: Shows: reads table only once
-"""Line by line the second call gets the old line."""
+"""Line by line the later calls get the old line."""
 
 import linecache
+import time
 from pathlib import Path
 
 from tessel import task
 
 
-@task
+@task(timeout=60)  # It gets a unit of its own.
 def first_line():
+    time.sleep(0.5)
     return linecache.getline("table", 1)
 
 
-for text in "old", "new":
+for text, count in ("old", 1), ("new", 4):
     Path("table").write_text(text)
-    print(first_line())
+    print([first_line() for _ in range(count)])

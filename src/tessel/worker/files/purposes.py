@@ -17,7 +17,7 @@ from tessel.worker.files.table import CONTENT, FIRST_READ, Table
 
 _PACKAGE = __name__.partition(".")[0]
 _IMPORTING = _PACKAGE, "importlib", "_frozen_importlib_external", "zipimport"
-_PATH_MODULES = "genericpath", "posixpath", "pathlib"
+PATH_MODULES = "genericpath", "posixpath", "pathlib"
 _TESTS = {
     *("exists", "lexists", "isfile", "isdir", "islink", "realpath", "_joinrealpath"),
     *("is_file", "is_dir", "is_symlink", "resolve"),
@@ -53,7 +53,7 @@ def _package_of(frame: FrameType) -> str:
 
 def _only_tests(start: FrameType) -> bool:
     frame: FrameType | None = start
-    while frame and _package_of(frame) in _PATH_MODULES:
+    while frame and _package_of(frame) in PATH_MODULES:
         if frame.f_code.co_name in _TESTS:
             return True
         frame = frame.f_back
@@ -63,7 +63,7 @@ def _only_tests(start: FrameType) -> bool:
 def _is_content(first: FrameType) -> bool:
     """Whether a folder is made, or tested for on the way to that, by code that would take any."""
     frame = first
-    while _package_of(frame) in _PATH_MODULES and frame.f_code.co_name != "mkdir" and frame.f_back:
+    while _package_of(frame) in PATH_MODULES and frame.f_code.co_name != "mkdir" and frame.f_back:
         frame = frame.f_back
     if (package := _package_of(frame)) not in ("os", "pathlib"):
         return package in (_PACKAGE, "tempfile") and frame is first

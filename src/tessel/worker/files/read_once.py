@@ -1,97 +1,54 @@
 """Undeclared files that a library reads once in each process, such as a `matplotlibrc`.
 
-A read is *kept* if it is made during an import, or by a library's function that then remembers
-something. All of the worker's later calls depend on that file. Each looks at it again, which makes
-it the call's own read, and one that finds it otherwise needs a new worker.
+Nothing shows whether a library keeps what it reads. So each later call in the worker *inherits* the
+read, until the same code is seen to read that file again. The script asks whether that can matter:
+see `undeclared.keepers` there. A worker is given up once its reads cost more than a new one would.
 
 The script's own libraries are imported before any call's files are in place. A worker's next call
 reports what they found, and the job stops if the script has something else there.
 """
 
-import functools
 import os
 import re
-import sys
+import time
+from collections import Counter, defaultdict
 from collections.abc import Container, Iterator
 from contextlib import contextmanager
-from enum import IntEnum
-from itertools import zip_longest
-from pathlib import PurePath
+from dataclasses import dataclass
+from itertools import islice
 from traceback import walk_stack
-from types import CodeType, FrameType, FunctionType, ModuleType
-from typing import Any, NamedTuple
+from types import FrameType
+
+from xxhash import xxh3_64_intdigest
 
 from tessel.values import origin, sights
 from tessel.values.modules import is_user_file, library_folders
 from tessel.values.sights import Shape, Sight
 from tessel.values.software import installed_folders
-from tessel.values.uses import Read, name_of
+from tessel.values.uses import Keeping, Read, Reading, Uses, encode, name_of
+from tessel.wire.work import Body, Call
 from tessel.worker.files import purposes
+from tessel.worker.storage import Inputs
 
-_MAX_KEPT = 256
-_UNSET = None, id(None), id(False)
-_CALLERS = __name__.partition(".")[0] + ".", "threading", "concurrent.", "asyncio."
+#: A worker's limits, for each second that a new one may cost: files, and calls that only inherit.
+_FILES_A_SECOND, _MAX_FILES, _HEIRS_A_SECOND = 256, 1024, 4096
+_START_SECONDS, _LONG_SECONDS, _MAX_GLANCES = 0.5, 30, 16
+_PLAIN = Shape.FILE, Shape.MISSING, Shape.UNSTEADY
+_PACKAGE = __name__.partition(".")[0]
 _HARMLESS = re.compile(r"/\.cache/|matplotlib|fontlist")  # Its settings go with each call.
 _of_imports: dict[str, Sight] = {}
 
 
-class _Evidence(IntEnum):
-    """That a library has kept a file's content."""
+@dataclass
+class _Held:
+    """A file that a reader may have kept."""
 
-    NONE = 0
-    SOME = 1  # Enough to make later calls depend on the file,
-    CLEAR = 2  # and to refuse a change to it.
-
-
-class _State(NamedTuple):
-    """Of what a function can remember in."""
-
-    values: tuple[int, ...]
-    sizes: tuple[int, ...]
-
-
-class _Function:
-    """One of a library's, as it was when the running call first read a file in it."""
-
-    def __init__(self, frame: FrameType) -> None:
-        code, names = frame.f_code, frame.f_globals
-        self._names = code.co_names
-        owner: Any = names.get(code.co_qualname.partition(".")[0])
-        function: Any = vars(owner).get(code.co_name) if isinstance(owner, type) else owner
-        function = function.__func__ if type(function) in (staticmethod, classmethod) else function
-        self._is_cached = type(function) is functools._lru_cache_wrapper
-        holders = [names[name] for name in self._names if name in names]
-        if isinstance(owner, type):
-            holders += owner, *(each for each in list(names.values()) if type(each) is owner)
-        self._tables: list[Any] = [names, *filter(None, map(_attributes_of, holders))]
-        self._before, self._modules = self._state(), len(sys.modules)
-
-    def evidence(self, path: str, *, is_chosen: bool) -> _Evidence:
-        """As it first reads a file of the user's choice, it may only have loaded its plug-ins."""
-        before, now = self._before, self._state()
-        has_grown = now.sizes != before.sizes
-        if self._is_cached or (has_grown and any(_is_named(path, c) for c in self._containers())):
-            return _Evidence.CLEAR
-        was_unset = any(old in _UNSET and old != new for old, new in zip_longest(before[0], now[0]))
-        if was_unset or now.sizes.count(0) < before.sizes.count(0):
-            has_imported = len(sys.modules) != self._modules
-            return _Evidence.SOME if has_imported and not is_chosen else _Evidence.CLEAR
-        return _Evidence(now.values != before.values or (has_grown and is_chosen))
-
-    def _values(self) -> Iterator[Any]:
-        return (table[name] for table in self._tables for name in self._names if name in table)
-
-    def _containers(self) -> Iterator[Any]:
-        return (each for each in self._values() if issubclass(type(each), dict | list | set))
-
-    def _state(self) -> _State:
-        return _State(tuple(map(id, self._values())), tuple(map(len, self._containers())))
-
-
-class _Reading(NamedTuple):
-    functions: list[_Function]
-    is_sure: bool
-    is_chosen: bool  # By the library, and not passed to it.
+    reading: bytes
+    uses: int  # In one call.
+    identity: sights.Identity | None  # On the disk.
+    code: int  # Of the task.
+    call: int  # By the worker's count.
+    since: int  # A ticket, before which the file was probably otherwise.
 
 
 @contextmanager
@@ -128,94 +85,118 @@ def take_imports_reads() -> list[Read]:
     return reads
 
 
+def orders_for(call: Call, body: Body, inputs: Inputs) -> Keeping:
+    """They are in the last blob that a call is given. The view must be paused."""
+    for blob in [each for each in body.given.get(call.ticket, ()) if each < 0][-1:]:
+        for read in Uses.load(inputs.read(blob))[0].reads:
+            return read.keeping or Keeping()
+    return Keeping()
+
+
 class ReadOnce:
     def __init__(self) -> None:
-        self.kept: dict[str, Sight] = {}
+        self.held: dict[tuple[int, str], _Held] = {}  #: By reader and path.
         self.is_spent = False  #: Whether no more calls may run in this process.
+        self.has_helpers = False  #: Whether other processes outlive their calls.
         self._viewer = sights.Viewer()
-        self._functions: dict[CodeType, _Function] = {}  # These two are of the running call.
-        self._readings: dict[str, dict[object, _Reading]] = {}
+        self._repeated: dict[tuple[int, str], int] = {}  # Their uses in one call.
+        self._heard: defaultdict[str, Counter[str]] = defaultdict(Counter)  # Stacks, by path.
+        self._own = Keeping()
+        self._calls = self._last_reader = self._group = 0
+        self._began, self._cost = 0.0, _START_SECONDS
+
+    def begin(self) -> None:
+        """Start a unit."""
+        self._heard.clear()
+        self._began = time.monotonic()
+
+    def admits(self, ticket: int, code: int, group: int) -> bool:
+        """Say whether a call may start here. The view must be paused.
+
+        One that would probably inherit an outdated file is spared the attempt.
+        """
+        for (_, path), held in islice(reversed(self.held.items()), _MAX_GLANCES):
+            will_read = (held.code, held.call) == (code, self._calls - 1)
+            self.is_spent |= not will_read and sights.identity_of(path) != held.identity
+        self.is_spent |= any(ticket < held.since for held in self.held.values())
+        self.is_spent |= bool(self.held) and group not in (0, self._group)
+        self._group = group or self._group
+        return not self.is_spent
+
+    def spoil(self) -> None:
+        self._own.is_spoilt = True
 
     def hear(self, path: str, start: FrameType) -> None:
         stack = [frame for frame, _ in walk_stack(start)]
-        is_in_import, frames = any(map(_is_importing, stack)), []
+        is_in_import = any(map(_is_importing, stack))
         if is_in_import and not any(is_user_file(each.f_code.co_filename) for each in stack):
             if not _HARMLESS.search(path):
                 _of_imports[path] = self._viewer.sight(path, sights.status_of(path))
             return
-        for frame in () if is_in_import else stack:
-            module = str(frame.f_globals.get("__name__"))
-            if is_user_file(frame.f_code.co_filename) or module.startswith(_CALLERS):
-                break
-            frames.append(frame)
-            if frame.f_code not in self._functions:
-                self._functions[frame.f_code] = _Function(frame)
-        if frames or is_in_import:
-            functions = [self._functions[frame.f_code] for frame in frames]
-            is_chosen = is_in_import or not _is_named(path, _arguments_of(frames[-1]))
-            reading = _Reading(functions, is_in_import, is_chosen)
-            self._readings.setdefault(path, {})[tuple(functions)] = reading
+        reader = next((f for f in stack if _package_of(f) not in purposes.PATH_MODULES), start)
+        # What the user's own functions keep is residue.
+        is_librarys = _package_of(reader) != _PACKAGE and not is_user_file(
+            reader.f_code.co_filename
+        )
+        if is_in_import or is_librarys:
+            frames = (each for each in stack if _package_of(each) != _PACKAGE)
+            self._heard[path][" ".join(f"{f.f_code.co_qualname} {f.f_lineno}" for f in frames)] += 1
 
-    def hear_of_compiled(self, path: str) -> None:
-        """A library's compiled code has read a file whose name is built into it."""
-        self._readings[path] = {None: _Reading([], is_sure=True, is_chosen=True)}
+    def hear_of_compiled(self, path: str, uses: int) -> None:
+        """Such code has no stack to be known by, so the file's name stands in."""
+        self._heard[path][re.sub(r"\d+", "0", os.fsdecode(name_of(path)))] += uses
 
-    def note(self, reads: dict[str, Read], written: Container[str]) -> None:
-        """Mark the kept reads of a call that has ended."""
-        for path, readings in list(self._readings.items()):
-            read = reads.get(path)
-            is_plain = read and read.sight.shape in (Shape.FILE, Shape.MISSING, Shape.UNSTEADY)
-            if read and is_plain and path not in written and (found := _evidence(path, readings)):
-                self.kept[path], read.is_kept = read.sight, found is _Evidence.CLEAR
-        self.is_spent |= len(self.kept) > _MAX_KEPT
-        self.forget()
+    def note(self, ticket: int, code: int, reads: dict[str, Read], exempt: Container[str]) -> None:
+        """Take the reads of a call that has ended. The view must be paused."""
+        heard, self._heard = self._heard, defaultdict(Counter)
+        for path, stacks in list(heard.items()):
+            if (read := reads.get(path)) and read.sight.shape in _PLAIN and path not in exempt:
+                for stack, uses in stacks.items():
+                    reader = xxh3_64_intdigest(os.fsencode(stack), code)
+                    self._add(reader, read, uses, code, ticket * read.was_given)
+        if readers := {reader for reader, _ in self._own.repeated}:
+            readers.difference_update(reader for reader, _ in self.held)
+            self._own.repeated += [(reader, b"") for reader in sorted(readers)]
 
-    def forget(self) -> None:
-        self._functions, self._readings = {}, {}
+    def finish(self) -> Keeping | None:
+        """Return what the script has to know of the call that has ended."""
+        keeping, self._own = self._own, Keeping()
+        if not (self.held or keeping.repeated or keeping.is_spoilt):
+            return None
+        seconds = (now := time.monotonic()) - self._began
+        keeping.inherited = [each.reading for each in self.held.values() if each.call < self._calls]
+        keeping.is_long = seconds > _LONG_SECONDS
+        if keeping.own:
+            self._cost = max(self._cost, seconds)
+        if keeping.own or keeping.repeated:
+            self._last_reader = self._calls
+        self._began, self._calls = now, self._calls + 1
+        return keeping
 
-    def look_again(self) -> bool:
-        """A call is about to start, with its files in the view. Return whether it may."""
-        for path, sight in self.kept.items():
-            now = self._viewer.sight(path, sights.status_of(path), whole=bool(sight.digest))
-            self.is_spent |= now != sight and not (now.digest and now.digest == sight.digest)
-        return not self.is_spent
+    def review(self) -> None:
+        """Come between units."""
+        self.is_spent |= len(self.held) > min(_FILES_A_SECOND * self._cost, _MAX_FILES)
+        self.is_spent |= self._calls - self._last_reader > _HEIRS_A_SECOND * self._cost
+
+    def _add(self, reader: int, read: Read, uses: int, code: int, since: int) -> None:
+        held = self.held.get(key := (reader, read.path))
+        if uses >= (held.uses if held else self._repeated.get(key, uses + 1)):
+            self.held.pop(key, None)
+            self._repeated.setdefault(key, uses)
+            self._own.repeated.append((reader, read.name))
+        else:
+            self._own.own.append(data := encode(Reading(reader, read.name, read.sight)))
+            identity = sights.identity_of(read.path)
+            self.held[key] = held or _Held(data, uses, identity, code, self._calls, since)
 
 
 READ_ONCE = ReadOnce()
 
 
-def _evidence(path: str, readings: dict[object, _Reading]) -> _Evidence:
-    if any(each.is_sure for each in list(readings.values())):
-        return _Evidence.CLEAR
-    return max(
-        function.evidence(path, is_chosen=each.is_chosen)
-        for each in list(readings.values())
-        for function in each.functions
-    )
+def _package_of(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
 
 
 def _is_importing(frame: FrameType) -> bool:
     spec = frame.f_globals.get("__spec__") if frame.f_code.co_name == "<module>" else None
     return getattr(spec, "_initializing", False)
-
-
-def _attributes_of(holder: object) -> Any:
-    if issubclass(type(holder), ModuleType | FunctionType) or not type(holder).__dictoffset__:
-        return None
-    try:
-        return object.__getattribute__(holder, "__dict__")
-    except (AttributeError, TypeError):
-        return None
-
-
-def _arguments_of(frame: FrameType) -> list[Any]:
-    code = frame.f_code
-    names = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
-    given: list[Any] = list(map(frame.f_locals.get, (*names, "args")))
-    return [*given, *(each for item in given if type(item) in (list, tuple) for each in item)]
-
-
-def _is_named(path: str, items: Any) -> bool:
-    texts = (str(each) for each in list(items) if issubclass(type(each), str | PurePath))
-    names = filter(None, (os.path.basename(text.rstrip("/")) for text in texts))
-    return any(f"/{name}/" in f"{path}/" or f"/{name}." in path for name in names)

@@ -20,7 +20,6 @@ from tessel.worker.files.footprint import UNLINKED, How, Kind
 from tessel.worker.files.layout import FileFault, Layout
 from tessel.worker.files.new_folders import NewFolders
 from tessel.worker.files.open_files import OpenFiles
-from tessel.worker.files.read_once import READ_ONCE
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.statuses import LOCKED_SHARED
 from tessel.worker.files.table import (
@@ -145,8 +144,8 @@ class Sandbox:
                 self._lay_old_files(call)
             except OSError as error:
                 raise self._blame(error) from None
-        if READ_ONCE.kept and not READ_ONCE.look_again():
-            raise GoneTooFar
+            if not self.undeclared.admits(call):
+                raise GoneTooFar
         return bool(layers)
 
     def leave(self, call: Call, failed: bool) -> None:

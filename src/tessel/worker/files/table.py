@@ -22,7 +22,7 @@ LOCKED, UNTRACKED, DATED = (1 << bit for bit in range(29, 32))
 FORBIDDEN, EXPIRING = STOOD_IN, CLEARED
 #: Events: a task tried to lock an undeclared file, or put another in an old file's place.
 TRIED_LOCK, REPLACED = "lr"
-ASKED_SIZE, CONTENT, FIRST_READ, CHOSEN = "zcfN"  #: See `purposes.c`.
+ASKED_SIZE, CONTENT, FIRST_READ, READ_BY_COMPILED = "zcfN"  #: See `purposes.c`.
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 OUT_OF_TURN, TOOK_TURN, DIVERTED = 8, 16, 16384  #: See `locks.c`.
@@ -124,10 +124,18 @@ class Table:
     def paths_with(self, event: str) -> list[str]:
         return sorted({text[1:] for text, _ in self._all() if text.startswith(event + "/")})
 
+    def counts_of(self, event: str) -> dict[str, int]:
+        rows = (row for row in self._rows() if row[0].startswith(event + "/"))
+        return {text[1:]: status[1] for text, _, status in rows}
+
     def _all(self) -> Iterator[tuple[str, Entry]]:
+        for name, flags, status in self._rows():
+            yield name, Entry(flags, Found(*status) if status[0] else None)
+
+    def _rows(self) -> Iterator[tuple[str, int, list[int]]]:
         at, end = self.state[_FIRST], self.state[_END]
         while at < end:
             size, flags, *status = _ENTRY.unpack_from(self._memory, at)
             name = self._memory[at + _ENTRY.size : at + size].partition(b"\0")[0]
-            yield os.fsdecode(name), Entry(flags, Found(*status) if status[0] else None)
+            yield os.fsdecode(name), flags, status
             at += size or end

@@ -23,10 +23,10 @@ from tessel.worker.files.footprint import Change, Footprint, How, Kind
 from tessel.worker.files.given import Given
 from tessel.worker.files.kept_folders import KeptFolders
 from tessel.worker.files.listings import Listings
-from tessel.worker.files.read_once import READ_ONCE, take_imports_reads
+from tessel.worker.files.read_once import READ_ONCE, orders_for, take_imports_reads
 from tessel.worker.files.retained import Retained
 from tessel.worker.files.stamps import is_own_time
-from tessel.worker.files.table import ASKED_SIZE, CHOSEN, CONTENT, TRIED_LOCK
+from tessel.worker.files.table import ASKED_SIZE, CONTENT, READ_BY_COMPILED, TRIED_LOCK
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -47,12 +47,14 @@ class Undeclared:
         self._held: list[str] = []
         self._faults: list[str] = []
         self._kept = KeptFolders(view, places)
+        self._codes: dict[int, int] = {}  # By kind.
         self._untracked = 0  # How many of the job's.
         self._taken: Uses | None = None
         self.is_busy = False  #: Whether the unit's calls need to be `given` files, and `finish`.
         untracked.listeners.append(view.untrack)
 
     def define(self, number: int, kind: work.Kind) -> None:
+        self._codes[number] = kind.digest
         if _GLOBS.search(kind.code):
             self._listings.watch()
 
@@ -61,7 +63,9 @@ class Undeclared:
         self._taken, self._began_ns = None, time.time_ns()
         self._view.table.set_turn(is_in_turn=(is_in_turn := body.calls[0].ticket <= body.retired))
         self._keeps_turn = body.calls[-1].ticket <= body.retired
-        self.is_busy |= (is_in_turn and not self._keeps_turn) or bool(READ_ONCE.kept)
+        self.is_busy |= (is_in_turn and not self._keeps_turn) or bool(READ_ONCE.held)
+        self._body, self._inputs = body, inputs
+        READ_ONCE.begin()
         self.add_reads(take_imports_reads())
         for path in body.untracked[self._untracked :]:
             if path.startswith(work.WATCHED):
@@ -73,10 +77,15 @@ class Undeclared:
     def end(self) -> None:
         self.given.unlock()
         self._listings.forget()
-        READ_ONCE.forget()
         self.retained.filled.clear()
         while self._held:
             tree.remove(self._held.pop())
+
+    def admits(self, call: work.Call) -> bool:
+        """Whether a call may start in this process. The view must be paused."""
+        orders = orders_for(call, self._body, self._inputs)
+        READ_ONCE.is_spent |= orders.is_trial and call is not self._body.calls[0]
+        return READ_ONCE.admits(call.ticket, self._codes[call.kind], orders.group)
 
     def refuse_changed_input(self, outputs: range) -> None:
         """The master then stops the job, and a resume does the call anew in its place."""
@@ -84,10 +93,12 @@ class Undeclared:
             raise RuntimeError(f"{path} has changed since this task first ran")
 
     def finish(self, call: work.Call) -> Uses | None:
+        if keeping := READ_ONCE.finish():
+            self.add_reads([Read(b"", FOLDER, keeping=keeping)])
         uses, self._taken = self._taken, None
         self._view.table.set_turn(is_in_turn=self._keeps_turn)
         self.given.hand_on(call, uses)
-        self.is_busy = self.given.has_any or bool(READ_ONCE.kept)
+        self.is_busy = self.given.has_any or bool(READ_ONCE.held)
         return uses
 
     def take(self, call: work.Call, found: Footprint, declared: set[str]) -> None:
@@ -158,10 +169,12 @@ class Undeclared:
         self._kept.take(found.changes, seen)
         uses.reads += [read for read in seen.values() if not self._kept.explains(read)]
         written = {change.path for change in found.changes}
-        for path in table.paths_with(CHOSEN) if seen else ():
-            READ_ONCE.hear_of_compiled(path)
         self._faults = list(_aliased(found.changes, reads))
-        READ_ONCE.note(seen, written)
+        compiled = dict.fromkeys(seen if READ_ONCE.has_helpers else (), 1)
+        for path, count in (compiled | table.counts_of(READ_BY_COMPILED) if seen else {}).items():
+            READ_ONCE.hear_of_compiled(path, count)
+        cached = (path for path, read in reads.items() if read.is_retained)
+        READ_ONCE.note(call.ticket, self._codes[call.kind], seen, written.union(cached))
         for path in self._view.table.paths_with(TRIED_LOCK):
             if (path in seen or path in written) and not untracked.is_untracked(path):
                 is_private = path in written or self.given.at(path) is not None

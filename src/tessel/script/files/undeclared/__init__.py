@@ -6,6 +6,7 @@ read is compared with what a sequential run would have had there, and its writes
 retirer     the queue of settled tasks, and the thread that retires them
 past        what a path held when a task was called
 checks      whether a task found that
+keepers     whether a library may have kept another content
 gifts       what a task that did not is given, when it runs again
 writes      from retired tasks to the disk
 looks       the script's own uses of files, which may have come too early

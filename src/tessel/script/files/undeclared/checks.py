@@ -16,11 +16,12 @@ from stat import S_ISREG, S_IWUSR
 from typing import NamedTuple
 
 from tessel.script.files.names import parents
+from tessel.script.files.undeclared.keepers import Keepers, keeping_of
 from tessel.script.files.undeclared.past import Held, Past
 from tessel.values import sights
 from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
 from tessel.values.tree import Tree
-from tessel.values.uses import Deed, Old, Read, Uses, Write
+from tessel.values.uses import Deed, Old, Read, Reading, Uses, Write, path_of
 from tessel.values.wildcards import matching
 from tessel.wire.script import Report
 
@@ -46,6 +47,9 @@ class Cause(Enum):
     HELD = auto()  #: It tried a lock, and did not find the script's own as they were.
     SIZE = auto()  #: It added to the file, and asked for a size that earlier tasks have changed.
     IMPORT = auto()  #: A library found something else as its node imported it.
+    KEPT = auto()  #: A library in its worker may have kept another content.
+    UNTRIED = auto()  #: Line by line, one may have.
+    TRIED = auto()  #: It has passed a trial for that, but the result is spoilt.
     UNSEEN = auto()  #: It ran a program whose reads are not known.
     LOCK = auto()  #: It took this lock, and was not the oldest task.
 
@@ -117,8 +121,8 @@ class Written:
 class Checker:
     """Checks a run of tasks in program order, with the writes of each laid over the `Past`."""
 
-    def __init__(self, past: Past, written: Written) -> None:
-        self._past, self._written = past, written
+    def __init__(self, past: Past, written: Written, keepers: Keepers) -> None:
+        self._past, self._written, self.keepers = past, written, keepers
         self._ahead: dict[str, tuple[int, Deed, Sight]] = {}
         self._ahead_in: dict[str, set[str]] = {}
         self._modes: dict[str, int] = {}  # Of what those writes put in place.
@@ -169,10 +173,23 @@ class Checker:
     def stale_reads(self, task: Settled) -> list[Stale]:
         reads = task.uses.reads if task.uses else ()
         awaited = self._awaited(reads, task.report.ticket)
-        reads = [read for read in reads if read.path not in awaited]
+        reads = [read for read in reads if read.path not in awaited and not read.keeping]
         stale = [each for read in reads if (each := self._check(read, task.report))]
         known = {each.path for each in stale}
         return stale + [each for each in self._blind_writes(task) if each.path not in known]
+
+    def doubts(self, task: Settled) -> list[Stale]:
+        """Return a file that a library may have kept, if that could change the task's results."""
+
+        def is_current(reading: Reading) -> bool:
+            read = Read(reading.name, reading.sight)
+            return self._is_same(read, self._at(read.path, task.report.ticket)[1], task.report)
+
+        for name in self.keepers.outdated(keeping := keeping_of(task.uses), is_current):
+            return [Stale(path_of(name), False, Cause.KEPT, [])]
+        for name in self.keepers.untried(keeping):
+            return [Stale(path_of(name), False, Cause.UNTRIED, [])]
+        return [Stale("", False, Cause.TRIED, [])] * keeping.is_spoilt
 
     def _awaited(self, reads: Sequence[Read], ticket: int) -> set[str]:
         """Return the paths that came or went under a task's eyes, by a thread of the script's."""

@@ -13,13 +13,23 @@ from stat import S_IFREG, S_ISREG
 from tessel.script.files.history import NEEDS_REPLACED, Left
 from tessel.script.files.names import shown
 from tessel.script.files.undeclared.checks import Cause, Checker, Settled, Stale
+from tessel.script.files.undeclared.keepers import keeping_of
 from tessel.script.files.undeclared.past import Held, Past
 from tessel.script.link import JobStopped, Link
 from tessel.script.sites import Sites
 from tessel.values import sights
 from tessel.values.sights import FOLDER, MISSING, Shape, Sight
 from tessel.values.tree import Buffer, Packed, Tree, pack_one
-from tessel.values.uses import Deed, Old, Read, Uses, packed_folder
+from tessel.values.uses import (
+    Deed,
+    Keeping,
+    Old,
+    Read,
+    Uses,
+    decode_reading,
+    packed_folder,
+    path_of,
+)
 from tessel.values.wildcards import matching
 from tessel.wire.script import Redo, Report
 
@@ -30,6 +40,7 @@ _MAX_TRIES, _MAX_FURTHER_TRIES = 4, 64
 _MAX_VAIN_GIFTS = 8
 _PLAIN = Shape.FILE, Shape.LINK
 _BY_TASKS = Cause.TASK, Cause.SIZE
+_OF_LIBRARIES = Cause.KEPT, Cause.UNTRIED, Cause.TRIED
 _MAX_BLANK_BYTES = 2**24
 _FIX = "Give the task a ReadFile or ReadDir parameter for it"
 _CHANGED = (
@@ -53,6 +64,8 @@ _REASONS = {
     Cause.OLD: "where there is an older file. To avoid that, make it a ReadWriteFile",
     Cause.HELD: "which the script locks too",
     Cause.SIZE: "whose size earlier calls change. To avoid that, give each call a file of its own",
+    Cause.KEPT: "or may have, through a library that had read it before it changed",
+    Cause.UNTRIED: "which has changed, so this call has to show that no library keeps it",
     Cause.LOCK: "a lock, so its calls now run in order. To avoid that, untrack the lock too",
 }
 
@@ -67,6 +80,8 @@ class _Needs:
     writers: set[int] = field(default_factory=set)
     latest: str = ""  # The path for which it last ran again as the oldest task,
     vain_gifts: int = 0  # and how often it has then had no use for that.
+    group: int = 0  # These two are as in `Keeping`.
+    is_trial: bool = False
     #: What it was given when it was the oldest task. That stands, whatever has changed since.
     certain: dict[str, Sight] = field(default_factory=dict)
 
@@ -80,7 +95,7 @@ class Gifts:
         self._link, self._past, self._sites = link, past, sites
         self._needs: dict[int, _Needs] = {}
         self._blobs: dict[tuple[object, ...], int] = {}  # Of one `plan`.
-        self._kept: dict[str, Sight] = {}
+        self._plans = 0
         self._told: set[tuple[int, Cause | None]] = set()
         self._redo, self._needs_replaced = Redo(0, {}, {}, [], []), False
         # By kind, the paths that its nodes lack: each with the first task to find that, or 0 once
@@ -99,12 +114,6 @@ class Gifts:
             if each.cause in (Cause.HELD, Cause.IMPORT)
             or seen.get(each.path, ()) != needs.certain.get(each.path)
         ]
-
-    def note_kept(self, report: Report, read: Read) -> None:
-        """Line by line only the first such read is made, so any other must have found the same."""
-        first = self._kept.setdefault(read.path, read.sight)
-        if first != read.sight and not (first.digest and first.digest == read.sight.digest):
-            raise self._read_once(report, read.path, _CHANGED)
 
     def note_unfollowed(self, report: Report, program: str) -> None:
         """Such a program reads the disk, and can be given nothing."""
@@ -128,15 +137,22 @@ class Gifts:
         for each in stale:
             if each.cause is Cause.IMPORT:
                 raise self._read_once(first.report, each.path, _IMPORTED[first.report.floor < 0])
-        self._note_oldest(first.report, stale)
+        self._plans += 1
+        self._isolate(first, stale, rest, checker)
+        if stale[0].cause is not Cause.TRIED:
+            self._note_oldest(first.report, stale)
         self._limit_vain_gifts(first, stale[0].path)
         try:
             self._give(first.report, stale, is_oldest=True)
         except _CannotGive as error:
             raise self._refusal(first.report, *error.args) from None
         checker.add_writes(first)
+        is_kept = stale[0].cause is Cause.KEPT
         for task in rest:
-            if checker.can_tell(task) and (stale := checker.stale_reads(task)):
+            stale = checker.stale_reads(task) if checker.can_tell(task) else []
+            if stale or is_kept:  # Otherwise the first may yet show that nothing is kept.
+                stale += [each for each in checker.doubts(task) if each.cause is Cause.KEPT]
+            if stale:
                 try:
                     self._give(task.report, stale, is_oldest=False)
                 except _CannotGive:
@@ -165,6 +181,24 @@ class Gifts:
         if not (stale[0].old and self._past.replaces_nothing(stale[0].path, report.ticket)):
             self._tell(report, cause, f"runs again: it used {path}, {_REASONS[cause]}")
 
+    def _isolate(
+        self, task: Settled, stale: list[Stale], rest: list[Settled], checker: Checker
+    ) -> None:
+        """Decide whether the oldest task needs a new worker, or a trial; see `keepers`."""
+        needs, keeping = self._needs.setdefault(task.report.ticket, _Needs()), keeping_of(task.uses)
+        if (cause := stale[0].cause) in _OF_LIBRARIES:
+            if needs.is_trial and cause is not Cause.TRIED:
+                raise self._read_once(task.report, stale[0].path, _CHANGED)
+            needs.is_trial = cause is Cause.UNTRIED
+        edited = {each.path for each in stale if each.cause is Cause.RESUME}
+        for data in keeping.own if edited else ():  # A trial may save its heirs' records.
+            each = decode_reading(data)
+            if path_of(each.name) in edited and checker.keepers.may_keep(each.reader, each.name):
+                has_heirs = any(data in keeping_of(other.uses).inherited for other in rest)
+                needs.is_trial |= has_heirs or not keeping.is_long
+        if needs.is_trial or needs.group or checker.doubts(task):
+            needs.group = -self._plans
+
     def _limit_vain_gifts(self, task: Settled, path: str) -> None:
         """A task that picks a new name in each attempt gets no further."""
         needs = self._needs[task.report.ticket]
@@ -180,6 +214,9 @@ class Gifts:
         for each in stale:
             if each.cause is Cause.IMPORT:
                 raise _CannotGive(each.path, "a library has read it already")
+            if each.cause in _OF_LIBRARIES:
+                needs.group = needs.group if is_oldest else self._plans
+                continue
             if each.cause is Cause.LOCK:
                 self._redo.ordered_sites.append(report.site)
                 continue
@@ -233,6 +270,7 @@ class Gifts:
         if sum(wanted[path][0].sight.size for path in wanted.keys() - olds) > _MAX_GIVEN_BYTES:
             raise _CannotGive(stale[0].path, "it is out of date there, and too large to send")
         blobs = [self._blob(path, *wanted[path], report.ticket) for path in sorted(wanted)]
+        blobs += [self._orders(needs)] if needs.group else []
         self._redo.given[report.ticket] = [*blobs, *(() if is_oldest else sorted(needs.writers))]
         if is_oldest:
             needs.certain = {path: held.sight for path, (held, _) in wanted.items()}
@@ -299,6 +337,13 @@ class Gifts:
                 status = sights.status_of(held.place) if held.place else None
                 write.mtime_ns = status.st_mtime_ns if status else held.mtime_ns
             gift.writes[-1].locks, gift.writes[-1].expires = locks, expires
+            self._blobs[key] = self._link.put(gift.dump())
+        return self._blobs[key]
+
+    def _orders(self, needs: _Needs) -> int:
+        if (key := (needs.group, needs.is_trial)) not in self._blobs:
+            gift, orders = Uses(), Keeping(group=needs.group, is_trial=needs.is_trial)
+            gift.reads.append(Read(b"", FOLDER, keeping=orders))
             self._blobs[key] = self._link.put(gift.dump())
         return self._blobs[key]
 

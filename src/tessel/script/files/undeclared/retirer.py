@@ -19,6 +19,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.undeclared.checks import Checker, Settled, Stale, Written
 from tessel.script.files.undeclared.gifts import Gifts
 from tessel.script.files.undeclared.hints import Hints
+from tessel.script.files.undeclared.keepers import Keepers, keeping_of
 from tessel.script.files.undeclared.old_folders import OldFolders
 from tessel.script.files.undeclared.past import Past
 from tessel.script.files.undeclared.writes import Writes
@@ -54,7 +55,7 @@ class Retirer:
         """`settle` takes the fields of a `Progress`."""
         self._link, self._disk, self._past, self._written = link, disk, past, written
         self._hints, self._gifts, self._writes, self._settle = hints, gifts, writes, settle
-        self._process = os.getpid()
+        self._process, self._keepers = os.getpid(), Keepers(link)
         self._queue: deque[Settled] = deque()
         self._reported = 1  # The queue has the reports of all tasks before this ticket.
         self._is_busy = self._is_closed = False
@@ -209,7 +210,7 @@ class Retirer:
 
     def _check(self, batch: list[Settled]) -> tuple[int, list[Stale]]:
         """Return how many tasks can retire together, and what the next one read that is stale."""
-        checker = Checker(self._past, self._written)
+        checker = Checker(self._past, self._written, self._keepers)
         for count, task in enumerate(batch):
             if self.is_void(task.report.ticket):
                 task.uses = Uses()
@@ -234,10 +235,10 @@ class Retirer:
                     return count, []
                 if stale := self._gifts.standing(task, stale):
                     return 0, stale
+            if doubts := checker.doubts(task):
+                return count, [] if count else doubts
             for read in task.uses.reads:
-                if read.is_kept:
-                    self._gifts.note_kept(task.report, read)
-                elif read.program:
+                if read.program:
                     self._gifts.note_unfollowed(task.report, read.program)
             content = read_report(task.report.data)
             residue, keys = content.residue, content.defaults
@@ -247,6 +248,7 @@ class Retirer:
                 return count, []
             if keys:
                 self.defaults.retire(task.report, keys)
+            self._keepers.retire(keeping_of(task.uses))
             if task.uses.writes:
                 self._hints.saw_writer()
                 checker.add_writes(task)
@@ -257,7 +259,7 @@ class Retirer:
             first, *rest = self._first(_AHEAD_TASKS, _AHEAD_FETCHES, _AHEAD_BYTES)
         self._load(rest)
         with self._disk.lock:
-            self._gifts.plan(first, stale, rest, Checker(self._past, self._written))
+            self._gifts.plan(first, stale, rest, Checker(self._past, self._written, self._keepers))
         self._gifts.send()
         self._go_back_to(first.report.ticket)
 
@@ -275,5 +277,7 @@ class Retirer:
             data = task.report.data or next(fetched)
             task.uses, report = Uses.load(b"" if isinstance(data, Report) else data)
             task.report = msgspec.structs.replace(task.report, data=report)
+            self._keepers.learn(keeping_of(task.uses))
             if untracked.paths:
-                task.uses.reads = [r for r in task.uses.reads if not untracked.is_untracked(r.path)]
+                reads = task.uses.reads
+                reads[:] = [r for r in reads if r.keeping or not untracked.is_untracked(r.path)]
