@@ -15,7 +15,7 @@ from pathlib import Path
 from bench.clusters import BenchmarkFailed, fresh_cluster, live_nodes
 from bench.table import GROUPS, TENFOLD, WORKLOADS, Workload
 from bench.trial import Figures, Trial
-from tessel.wire.cluster import ClusterError
+from tessel.system.errors import ClusterError
 
 Summary = dict[str, Figures]  # For each metric: its min, median and max.
 

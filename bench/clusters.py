@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from tessel.cli.survey import NodeState, survey
-from tessel.wire.cluster import Cluster
+from tessel.net.cluster import Cluster
 
 TESSEL = (sys.executable, "-m", "tessel")
 

@@ -16,7 +16,8 @@ import psutil
 from msgspec.structs import replace
 
 from bench.clusters import TESSEL, live_nodes
-from tessel.wire.cluster import Cluster, ClusterError
+from tessel.net.cluster import Cluster
+from tessel.system.errors import ClusterError
 from tests.promises.network import PrivateNetwork
 
 _START_SECONDS = 120

@@ -16,13 +16,13 @@ from tessel.core.copies import Copies, Pack
 from tessel.core.extents import Extents
 from tessel.core.hosts import Host
 from tessel.core.step import Outbox
+from tessel.net.connection import SILENCE_LIMIT_BEATS
+from tessel.protocol.framing import Address
+from tessel.protocol.heads import Member
+from tessel.protocol.nodes import Extent
 from tessel.store import transfer
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
-from tessel.wire.connection import SILENCE_LIMIT_BEATS
-from tessel.wire.framing import Address
-from tessel.wire.heads import Member
-from tessel.wire.nodes import Extent
 
 _CHUNK, _CHUNKS = bytes(1024), 1908
 _EXTENT = Extent(1, 0, len(_CHUNK) * _CHUNKS, checksum(_CHUNK * _CHUNKS))

@@ -18,12 +18,12 @@ from typing import Any
 import psutil
 
 from bench.clusters import BenchmarkFailed, fresh_cluster, live_nodes
+from tessel.net.cluster import Cluster
+from tessel.net.connection import Connection, connect
+from tessel.net.head_client import HeadClient
+from tessel.protocol import nodes
+from tessel.protocol.heads import JobStatus, Member
 from tessel.store.parts import checksum
-from tessel.wire import nodes
-from tessel.wire.cluster import Cluster
-from tessel.wire.connection import Connection, connect
-from tessel.wire.head_client import HeadClient
-from tessel.wire.heads import JobStatus, Member
 
 _EXTENT_BYTES, _AT_ONCE = 13_000_000, 48  # Far more than the processor's cache.
 _NO_POSITION: Any = getattr(nodes, "Position", int)()  # So that this runs on 0.2.0 too.

@@ -4,7 +4,7 @@ import zlib
 import hypothesis
 import pytest
 
-from tessel.values import tree
+from tessel.trees import tree
 
 pytest.register_assert_rewrite("tests.support")
 

@@ -18,19 +18,19 @@ from pathlib import Path
 import msgspec
 
 from bench.fleet import expected, studies
+from tessel.client.link import DEFAULT_WINDOW_BYTES
 from tessel.core.hosts import Host
 from tessel.core.master import Master, Spool
 from tessel.master.observer import Observer
 from tessel.node.attempts import Attempt
 from tessel.node.bundles import Bundles
-from tessel.script.link import DEFAULT_WINDOW_BYTES
+from tessel.protocol import nodes, script
+from tessel.protocol.heads import JobRecord, Member
+from tessel.protocol.work import SMALL_BYTES, Body, Define, Finished, Kind, Outcome, Part
 from tessel.store.disk import Disk
 from tessel.store.layout import Allocator
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
-from tessel.wire import nodes, script
-from tessel.wire.heads import JobRecord, Member
-from tessel.wire.work import SMALL_BYTES, Body, Define, Finished, Kind, Outcome, Part
 
 CALL, MESSAGE, FETCH, HANDSHAKE, TASK, TRIP = 60e-6, 20e-6, 150e-6, 3e-3, 500e-6, 5e-3  # Seconds.
 _CONNECTED_SECONDS, _FIELD = 45, 2200

@@ -15,12 +15,12 @@ from pathlib import Path
 
 import msgspec
 
+from tessel.net.cluster import Cluster
+from tessel.net.loop import run_and_exit
 from tessel.node.main import DataDirectory, serve_node
 from tessel.node.workers import WorkerPool
-from tessel.wire.cluster import Cluster
-from tessel.wire.heads import Member
-from tessel.wire.loop import run_and_exit
-from tessel.wire.work import Body, Finished
+from tessel.protocol.heads import Member
+from tessel.protocol.work import Body, Finished
 
 CLUSTER, OWED, SLOTS, NAMES = Path(sys.argv[1]), Path(sys.argv[2]), int(sys.argv[3]), sys.argv[4:]
 

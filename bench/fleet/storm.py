@@ -12,10 +12,10 @@ from pathlib import Path
 
 import uvloop
 
+from tessel.net.certificates import make_certificates
+from tessel.net.connection import Credentials, listen
+from tessel.protocol.nodes import Echo, Reply
 from tessel.store.peers import Peers
-from tessel.wire.certificates import make_certificates
-from tessel.wire.connection import Credentials, listen
-from tessel.wire.nodes import Echo, Reply
 
 _LIMIT_SECONDS = 60
 

@@ -10,7 +10,7 @@ import time
 import psutil
 
 from tessel.cli.survey import survey
-from tessel.wire.cluster import Cluster
+from tessel.net.cluster import Cluster
 
 
 class Watch:

@@ -10,7 +10,8 @@ if TYPE_CHECKING:
     from tessel.script.api import barrier, put, scratch, sync, untracked
     from tessel.script.api import map as map
     from tessel.script.failures import TaskCrashed
-    from tessel.script.modes import (
+    from tessel.script.tasks import task
+    from tessel.usercode.modes import (
         Accumulate,
         Read,
         ReadDir,
@@ -22,7 +23,6 @@ if TYPE_CHECKING:
         WriteDir,
         WriteFile,
     )
-    from tessel.script.tasks import task
     from tessel.values.errors import CannotTravel, TaskMisuse
 
 # `map` is left out, so that `from tessel import *` does not hide the built-in one.
@@ -90,7 +90,7 @@ def _load(name: str) -> object:
         _join()
     from importlib import import_module
 
-    globals()[name] = getattr(import_module(f"tessel.{_HOMES.get(name, 'script.modes')}"), name)
+    globals()[name] = getattr(import_module(f"tessel.{_HOMES.get(name, 'usercode.modes')}"), name)
     return globals()[name]
 
 

@@ -45,7 +45,7 @@ def test_a_node_imports_the_scripts_copy_of_a_package(nodes_own, tmp_path, monke
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "checkout"))
     source = f"""if 1:
         import sys
-        from tessel.wire.work import Setup
+        from tessel.protocol.work import Setup
         from tessel.worker.executor import prepare
         sys.path.append({str(tmp_path / "group/site-packages")!r})
         prepare(Setup({{}}, sys.stdin.buffer.read()))
@@ -135,7 +135,7 @@ def test_names_need_not_be_utf8(tmp_path):
 
 
 def test_a_notice_that_nothing_reads_is_dropped():
-    source = "from tessel.script.link import print_notice; print_notice('waiting'); print(1)"
+    source = "from tessel.client.link import print_notice; print_notice('waiting'); print(1)"
     reader, writer = os.pipe()
     os.close(reader)
     with open(writer, "wb") as dead:

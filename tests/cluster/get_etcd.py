@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 from tessel.launch.etcd import find_etcd
-from tessel.wire.cluster import ClusterError
+from tessel.system.errors import ClusterError
 
 CACHE = Path.home() / ".cache" / "tessel-tests"
 RECIPES = [  # conda-forge's is too old for `recover --from`.

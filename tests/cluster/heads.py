@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from tessel.cli.survey import survey
 from tessel.launch.network import lasting_ports
-from tessel.wire.cluster import LOOPBACK, Cluster
-from tessel.wire.head_client import HeadClient
+from tessel.net.cluster import LOOPBACK, Cluster
+from tessel.net.head_client import HeadClient
 from tests.support.commands import TESSEL, TIMEOUT_SECONDS, Command, tessel, wait_until
 
 

@@ -10,10 +10,10 @@ import urllib.request
 
 import pytest
 
-from tessel.wire import accounts, connection
-from tessel.wire import heads as wire
-from tessel.wire.cluster import LOOPBACK, Cluster, HeadPlan, Settings
-from tessel.wire.framing import ProtocolError
+from tessel.net import accounts, connection
+from tessel.net.cluster import LOOPBACK, Cluster, HeadPlan, Settings
+from tessel.protocol import heads as wire
+from tessel.protocol.framing import ProtocolError
 from tests.cluster.heads import Heads, refusal
 from tests.support.commands import TESSEL, Command, tessel
 

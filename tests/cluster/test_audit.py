@@ -4,12 +4,12 @@ import asyncio
 
 import pytest
 
+from tessel.protocol.heads import OpenJob
+from tessel.protocol.volumes import fold
 from tessel.records.checked import CheckedStore
 from tessel.records.jobs import Jobs
 from tessel.records.sqlite import SqliteStore
 from tessel.records.store import StoreUnavailable, only
-from tessel.wire.heads import OpenJob
-from tessel.wire.volumes import fold
 
 
 def test_any_record_of_a_live_job_that_is_lost_or_stale_is_noticed(tmp_path):

@@ -3,7 +3,7 @@
 import shutil
 
 from tessel.launch import processes
-from tessel.wire.cluster import Cluster
+from tessel.net.cluster import Cluster
 from tests.cluster.heads import members, refusal
 from tests.support.clusters import running_cluster
 from tests.support.commands import tessel

@@ -17,10 +17,11 @@ from msgspec.structs import replace
 from tessel.launch import etcd as etcd_program
 from tessel.launch.network import lasting_ports
 from tessel.launch.processes import lock
+from tessel.net.certificates import make_certificates
+from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings
 from tessel.node import memory
 from tessel.node.main import DataDirectory
-from tessel.wire.certificates import make_certificates
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
+from tessel.system.errors import ClusterError
 from tests.cluster.heads import is_alive, refusal
 from tests.support.commands import tessel
 

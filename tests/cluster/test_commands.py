@@ -15,8 +15,8 @@ from tessel.cli.choosing import matching
 from tessel.cli.survey import JobState, NodeState
 from tessel.cli.tables import show_nodes
 from tessel.launch import logs
-from tessel.wire import heads as wire
-from tessel.wire.cluster import LOOPBACK, Cluster
+from tessel.net.cluster import LOOPBACK, Cluster
+from tessel.protocol import heads as wire
 from tests.cluster.heads import is_alive, kill, members, refusal, until, with_client
 from tests.support.clusters import running_cluster
 from tests.support.commands import TESSEL, Command, tessel, wait_until

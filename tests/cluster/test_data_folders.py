@@ -6,7 +6,7 @@ import pytest
 
 from tessel.head.main import run_head
 from tessel.node.main import DataDirectory
-from tessel.wire.cluster import ClusterError
+from tessel.system.errors import ClusterError
 from tests.support.scripts import write_files
 
 

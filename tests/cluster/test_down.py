@@ -14,7 +14,8 @@ from tessel.cli.changes import bring_down
 from tessel.launch import processes, remote
 from tessel.launch.hosts import Machine
 from tessel.launch.ssh import SshLauncher
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, Settings
+from tessel.net.cluster import Cluster, HeadPlan, Settings
+from tessel.system.errors import ClusterError
 from tests.cluster.heads import Heads, members, refusal
 from tests.support.clusters import running_cluster
 from tests.support.commands import Command

@@ -8,9 +8,9 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from tessel.wire.cluster import Cluster
-from tessel.wire.heads import ListJobs
-from tessel.wire.runs import Runner
+from tessel.net.cluster import Cluster
+from tessel.protocol.heads import ListJobs
+from tessel.system.runs import Runner
 from tests.cluster.heads import kill, members, with_client
 from tests.cluster.test_live_jobs import busy, job_of  # noqa: F401
 from tests.support.clusters import running_cluster

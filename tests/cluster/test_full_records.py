@@ -5,12 +5,12 @@ import ssl
 
 import pytest
 
+from tessel.protocol.heads import OpenJob
 from tessel.records.checked import CheckedStore
 from tessel.records.etcd import EtcdStore
 from tessel.records.gateway import Gateway
 from tessel.records.jobs import Jobs
 from tessel.records.store import StoreUnavailable
-from tessel.wire.heads import OpenJob
 from tests.cluster.test_records import site_etcd
 from tests.support.commands import TIMEOUT_SECONDS
 

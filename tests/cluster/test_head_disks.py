@@ -8,7 +8,7 @@ import sqlite3
 
 import pytest
 
-from tessel.wire import heads as wire
+from tessel.protocol import heads as wire
 from tests.cluster.heads import Heads, refusal
 from tests.support.commands import tessel, wait_until
 

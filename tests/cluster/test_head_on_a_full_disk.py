@@ -13,7 +13,7 @@ from pathlib import Path
 from tessel.records.checked import CheckedStore
 from tessel.records.jobs import Jobs
 from tessel.records.sqlite import SqliteStore
-from tessel.wire.heads import OpenJob
+from tessel.protocol.heads import OpenJob
 
 @contextlib.asynccontextmanager
 async def head():

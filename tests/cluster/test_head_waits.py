@@ -3,8 +3,8 @@
 import asyncio
 
 from tessel.launch.etcd import client_url
+from tessel.net.tls import client_context
 from tessel.records.gateway import Gateway
-from tessel.wire.tls import client_context
 from tests.cluster.heads import Heads
 from tests.cluster.test_head_disks import Ledger
 

@@ -7,7 +7,8 @@ from tessel.launch import plans
 from tessel.launch.hosts import Machine, read_hosts
 from tessel.launch.plans import Wishes, plan
 from tessel.launch.slurm import SlurmLauncher
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, Settings
+from tessel.net.cluster import Cluster, HeadPlan, Settings
+from tessel.system.errors import ClusterError
 
 
 def test_hosts_files_as_people_write_them(tmp_path):

@@ -5,7 +5,7 @@ import sys
 
 MEMBER = """
 import asyncio, gc, socket, ssl
-from tessel.wire.loop import run_and_exit
+from tessel.net.loop import run_and_exit
 
 async def turns(count):
     for _ in range(count):

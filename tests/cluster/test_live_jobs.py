@@ -11,7 +11,7 @@ import pytest
 from tessel.cli.choosing import matching
 from tessel.cli.survey import JobState
 from tessel.head.server import Head
-from tessel.wire.heads import Overview
+from tessel.protocol.heads import Overview
 from tests.support.clusters import running_cluster
 from tests.support.commands import tessel, wait_until
 from tests.support.scripts import SCRIPT, write_files

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from tessel.launch.network import is_loopback, lasting_ports, own_address
-from tessel.wire.cluster import LOOPBACK
+from tessel.net.cluster import LOOPBACK
 from tests.cluster.test_scripts import SCRIPT
 from tests.support.commands import TESSEL, Command, tessel, wait_until
 

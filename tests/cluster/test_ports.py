@@ -5,7 +5,8 @@ import socket
 import pytest
 
 from tessel.launch import network
-from tessel.wire.cluster import LOOPBACK, ClusterError
+from tessel.net.cluster import LOOPBACK
+from tessel.system.errors import ClusterError
 
 
 def test_a_chosen_port_is_not_chosen_again_though_a_server_can_take_it(monkeypatch):

@@ -9,10 +9,10 @@ from pathlib import Path
 import pytest
 
 from tessel.launch.network import lasting_ports
-from tessel.wire import heads as wire
-from tessel.wire import volumes
-from tessel.wire.cluster import LOOPBACK
-from tessel.wire.head_client import Fenced
+from tessel.net.cluster import LOOPBACK
+from tessel.net.head_client import Fenced
+from tessel.protocol import heads as wire
+from tessel.protocol import volumes
 from tests.cluster.heads import Heads, until
 
 

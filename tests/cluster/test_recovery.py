@@ -6,7 +6,7 @@ import pytest
 
 from tessel.head.return_rules import Start, Wait, decide, sponsors
 from tessel.launch.etcd import find_etcd
-from tessel.wire.heads import Standing
+from tessel.protocol.heads import Standing
 from tests.cluster.heads import Heads
 from tests.cluster.test_head_disks import Ledger
 from tests.support.commands import tessel, wait_until

@@ -13,10 +13,10 @@ from tessel.head.return_rules import (
     should_stand_down,
     sponsors,
 )
-from tessel.wire.cluster import Cluster
-from tessel.wire.heads import Member, Members, Presence, Standing
-from tessel.wire.membership import Membership
-from tessel.wire.sizes import parse_size
+from tessel.net.cluster import Cluster
+from tessel.protocol.heads import Member, Members, Presence, Standing
+from tessel.protocol.membership import Membership
+from tessel.protocol.sizes import parse_size
 
 LOG_ENDS = [None, (2, 5), (2, 9), (3, 6)]
 

@@ -7,9 +7,9 @@ import ssl
 import pytest
 
 from tessel.launch.network import lasting_ports
+from tessel.net.cluster import LOOPBACK
 from tessel.records.gateway import Gateway
 from tessel.records.store import StoreUnavailable
-from tessel.wire.cluster import LOOPBACK
 from tests.cluster.heads import refusal
 from tests.support.commands import Command, tessel, wait_until
 

@@ -2,7 +2,7 @@
 
 import json
 
-from tessel.wire.cluster import Cluster
+from tessel.net.cluster import Cluster
 from tests.cluster.heads import with_client
 from tests.support.clusters import running_cluster
 from tests.support.commands import tessel

@@ -15,7 +15,7 @@ import pytest
 
 from tessel.launch.network import lasting_ports
 from tessel.launch.processes import is_running
-from tessel.wire.cluster import LOOPBACK, Cluster
+from tessel.net.cluster import LOOPBACK, Cluster
 from tests.cluster.heads import is_alive
 from tests.support.commands import TESSEL, Command, tessel, wait_until
 

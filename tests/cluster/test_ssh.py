@@ -14,7 +14,8 @@ from tessel.launch import remote
 from tessel.launch.hosts import Machine
 from tessel.launch.network import lasting_ports
 from tessel.launch.ssh import SshLauncher
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
+from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings
+from tessel.system.errors import ClusterError
 from tests.cluster.heads import is_alive, refusal
 from tests.support import clusters
 from tests.support.commands import Command, tessel, wait_until

@@ -10,12 +10,12 @@ import sys
 
 import pytest
 
-from tessel.wire import connection
-from tessel.wire import heads as wire
-from tessel.wire.certificates import make_certificates
-from tessel.wire.cluster import LOOPBACK, Cluster
-from tessel.wire.framing import MAX_FRAME_BYTES, Message, ProtocolError
-from tessel.wire.tls import AUTHORITY, client_context
+from tessel.net import connection
+from tessel.net.certificates import make_certificates
+from tessel.net.cluster import LOOPBACK, Cluster
+from tessel.net.tls import AUTHORITY, client_context
+from tessel.protocol import heads as wire
+from tessel.protocol.framing import MAX_FRAME_BYTES, Message, ProtocolError
 from tests.cluster.heads import Heads, refusal, until, with_client
 from tests.support.commands import wait_until
 from tests.support.scripts import write_files
@@ -141,7 +141,7 @@ def test_a_master_whose_frames_the_nodes_refuse_stops(cluster, tmp_path):
     patch = """
         import sys
         if "tessel.master" in sys.orig_argv:
-            from tessel.wire import nodes
+            from tessel.protocol import nodes
             nodes.Open = lambda pack, *rest, Open=nodes.Open: Open("a pack", *rest)
     """
     script = "import tessel\nprint(tessel.sync(tessel.task(lambda: 1)()))"

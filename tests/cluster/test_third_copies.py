@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tessel.master.caretaker import repair
-from tessel.wire.cluster import Cluster
+from tessel.net.cluster import Cluster
 from tests.cluster.test_scripts import assert_finishes, paused_script, stored_bytes
 from tests.support.clusters import running_cluster
 from tests.support.commands import TESSEL, Command, tessel, wait_until

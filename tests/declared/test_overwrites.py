@@ -4,7 +4,7 @@ import importlib.util
 
 import pytest
 
-from tessel.script.declared.overwrites import Proof
+from tessel.usercode.declared.overwrites import Proof
 
 MODULE = """
 import numpy as np

@@ -16,8 +16,8 @@ from tests.support.stores import stores_of
 SOURCE = """
 import ctypes, os, signal, sys, time
 from tessel import *
-from tessel.script.files.transaction import Transaction
-from tessel.script.link import Link
+from tessel.paths.transaction import Transaction
+from tessel.client.link import Link
 
 @task
 def deposit(path: ReadWriteFile):

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from tessel.script.files import commands
+from tessel.paths import commands
 from tests.support.scripts import read_files, write_files
 
 NAMES = "a", "b", "new", "d", "d/", "d/a", "d/e", "d/new", "f", "new/deep"

@@ -18,7 +18,7 @@ import hashlib, os, shutil, time
 from pathlib import Path
 from tessel import *
 try:
-    from tessel.script.files import snapshots
+    from tessel.paths import snapshots
     snapshots._COPIED_BEFORE_LENDING_BYTES = 0
 except ImportError:
     pass

@@ -6,7 +6,7 @@ SOURCE = """
     import os
     from pathlib import Path
     from tessel import WriteFile, task
-    from tessel.script.files.hidden import Hidden
+    from tessel.paths.hidden import Hidden
 
     def exists_for_a_moment(hidden, path, exists=Hidden.exists):
         return path.endswith("/flag") or exists(hidden, path)

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from tessel.values.tree import Packed
+from tessel.trees.tree import Packed
 from tests.support.folders import shared_folder
 from tests.support.scripts import EMBEDDED, ORACLE, SCRIPT, Runner, read_files, write_files
 

@@ -2,7 +2,7 @@
 
 import marshal
 
-from tessel.values import tree
+from tessel.trees import tree
 from tests.resume.jobs import Job
 from tests.support.scripts import SCRIPT
 

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tessel.values import tree
+from tessel.trees import tree
 from tests.support.scripts import read_files, write_files
 
 

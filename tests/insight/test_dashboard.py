@@ -33,9 +33,9 @@ SCRIPT = """
 """
 LARGE_CLUSTER = """
 import math, random, time
-from tessel.dashboard.server import serve
-from tessel.dashboard.view import Head, Job, Node, View
-from tessel.wire.insight import Insight, Limit
+from tessel.cli.web.server import serve
+from tessel.cli.web.view import Head, Job, Node, View
+from tessel.protocol.insight import Insight, Limit
 
 def look():
     nodes = [

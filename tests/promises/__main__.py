@@ -24,7 +24,7 @@ from tests.support.commands import TIMEOUT_SECONDS
 from tests.support.scripts import write_files
 
 EAGER_FOLDS = """
-        from tessel.wire import volumes
+        from tessel.protocol import volumes
 
         volumes.VOLUME_BYTES = 2000
 """

@@ -16,8 +16,8 @@ import threading
 import time
 from pathlib import Path
 
-from tessel.wire.cluster import write_durably
-from tessel.wire.durable import sync_path
+from tessel.net.cluster import write_durably
+from tessel.system.durable import sync_path
 from tests.promises.folders import describe_files, glimpse
 from tests.promises.history import read_events
 from tests.promises.judge import ORACLE_RUN

@@ -15,7 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from tessel.wire.cluster import write_durably
+from tessel.net.cluster import write_durably
 from tests.promises.drives import FILE_SYSTEMS, Drives
 from tests.promises.faults.power import halt
 from tests.promises.jobs import SCRIPTS

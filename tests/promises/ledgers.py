@@ -12,11 +12,11 @@ from pathlib import Path
 import xxhash
 
 from tessel.core.ledger import read_batches
-from tessel.wire.cluster import Cluster
-from tessel.wire.head_client import Fenced, HeadClient
-from tessel.wire.heads import Overview, Survey
-from tessel.wire.job_names import title_of
-from tessel.wire.work import LARGE_BYTES
+from tessel.net.cluster import Cluster
+from tessel.net.head_client import Fenced, HeadClient
+from tessel.protocol.heads import Overview, Survey
+from tessel.protocol.job_names import title_of
+from tessel.protocol.work import LARGE_BYTES
 
 _ANSWER_SECONDS = 3.0
 

@@ -36,7 +36,7 @@ HOLDING_MASTER = """
 
     if "tessel.master" in sys.orig_argv:
         from tessel.core.ledger import read_batches
-        from tessel.wire.head_client import HeadClient
+        from tessel.net.head_client import HeadClient
 
         async def append(client, job, index, entry, departures, send=HeadClient.append):
             signals = Path(__file__).parents[1]

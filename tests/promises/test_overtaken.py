@@ -56,7 +56,7 @@ PUBLISHING = """
     import os, sys, time
     from pathlib import Path
     import tessel
-    from tessel.script.files import disk
+    from tessel.paths import disk
 
     @tessel.task
     def save(path: tessel.WriteFile, text):

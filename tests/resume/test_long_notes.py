@@ -4,7 +4,7 @@ from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 SOURCE = """
     import tessel
     from tessel.script import engine
-    from tessel.wire.framing import MAX_FRAME_BYTES
+    from tessel.protocol.framing import MAX_FRAME_BYTES
 
     link, note = engine.current._link, b"0123456" * (MAX_FRAME_BYTES // 7 + 1)
     if "long" not in link.ready().notes:
@@ -12,7 +12,7 @@ SOURCE = """
         raise RuntimeError("a slip")
     print(link.ready().notes["long"] == note)
 """
-SMALL_FRAMES = "import tessel.wire.framing as framing; framing.MAX_FRAME_BYTES = 9 * 2**20"
+SMALL_FRAMES = "import tessel.protocol.framing as framing; framing.MAX_FRAME_BYTES = 9 * 2**20"
 
 
 def test_a_job_whose_notes_outgrow_a_frame_resumes(tmp_path):

@@ -5,9 +5,9 @@ import subprocess
 
 import pytest
 
-from tessel.wire.cluster import ClusterError
-from tessel.wire.job_names import Folder, Known, Wanted, choose
-from tessel.wire.renames import identity_of
+from tessel.protocol.job_names import Folder, Known, Wanted, choose
+from tessel.system.errors import ClusterError
+from tessel.system.renames import identity_of
 from tests.support.releases import CURRENT, REDO, Installation, build_release
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 

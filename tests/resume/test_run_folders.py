@@ -73,7 +73,7 @@ def test_a_job_that_moved_and_was_then_lost_starts_from_its_first_files(tmp_path
 
 
 CUT_OFF = """
-from tessel.script.files.updates import Update
+from tessel.paths.updates import Update
 
 def apply(self, apply=Update.apply):
     base = apply(self)

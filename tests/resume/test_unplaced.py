@@ -2,7 +2,7 @@
 
 import pytest
 
-from tessel.wire.job_names import Folder, Known, Wanted, choose
+from tessel.protocol.job_names import Folder, Known, Wanted, choose
 
 
 @pytest.mark.parametrize("is_named", [True, False])

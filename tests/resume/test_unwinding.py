@@ -2,7 +2,7 @@
 
 import pytest
 
-from tessel.script.drops import Drops
+from tessel.client.drops import Drops
 from tests.resume.jobs import Job
 from tests.support.scripts import SCRIPT
 

@@ -101,7 +101,7 @@ def test_going_back_to_an_earlier_environment_loses_nothing(run):
 
 
 def test_the_manual_has_the_list():
-    from tessel.wire.variables import IGNORED
+    from tessel.protocol.variables import IGNORED
 
     manual = (Path(__file__).parents[2] / "docs/jobs.md").read_text()
     assert " ".join(IGNORED) in " ".join(manual.split())

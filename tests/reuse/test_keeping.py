@@ -8,8 +8,8 @@ from collections import Counter
 import pytest
 
 from tessel.head.kept import surplus
-from tessel.wire.heads import Job, NodeStatus
-from tessel.wire.kept import MOST_KEPT
+from tessel.protocol.heads import Job, NodeStatus
+from tessel.protocol.kept import MOST_KEPT
 from tests.cluster.get_etcd import get_etcd
 from tests.reuse.days import Day
 from tests.support.clusters import running_cluster

@@ -12,7 +12,7 @@ import json
 import sys
 import unittest
 
-from tessel.script.gating import _hooks, gate, loader  # noqa: F401
+from tessel.usercode.gating import _hooks, gate, loader  # noqa: F401
 
 result, modules, runner, *arguments = sys.argv[1:]
 outcomes, rewritten = {}, []

@@ -11,9 +11,9 @@ import zipfile
 from pathlib import Path
 
 from tessel.core.ledger import FORMAT
+from tessel.net.cluster import Cluster
+from tessel.net.head_client import HeadClient
 from tessel.node.main import STORE_FORMAT
-from tessel.wire.cluster import Cluster
-from tessel.wire.head_client import HeadClient
 from tests.support.clusters import running_cluster
 from tests.support.scripts import write_files
 

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import pytest
 
+from tessel.protocol.work import LARGE_BYTES, Body
 from tessel.store.disk import Disk
 from tessel.store.layout import Allocator
 from tessel.store.parts import checksum, make_part
-from tessel.wire.work import LARGE_BYTES, Body
 from tessel.worker import storage
 from tessel.worker.storage import CorruptInput, Inputs
 

@@ -9,8 +9,8 @@ import pytest
 from tessel.core import blobs
 from tessel.core.backlog import Backlog
 from tessel.core.extents import Extents
-from tessel.wire.nodes import Extent, Ran
-from tessel.wire.work import Part
+from tessel.protocol.nodes import Extent, Ran
+from tessel.protocol.work import Part
 from tests.support.clusters import running_cluster
 from tests.support.scripts import write_files
 

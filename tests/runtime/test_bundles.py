@@ -10,8 +10,8 @@ import pytest
 
 from tessel.node.cores import Cores
 from tessel.node.session import Session
-from tessel.wire import nodes as wire
-from tessel.wire.work import Body, Call, Define, Finished, Kind, Outcome, Part, Setup
+from tessel.protocol import nodes as wire
+from tessel.protocol.work import Body, Call, Define, Finished, Kind, Outcome, Part, Setup
 from tests.support.clusters import running_cluster
 from tests.support.scripts import ORACLE, assert_same, write_files
 

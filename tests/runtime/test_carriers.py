@@ -7,12 +7,12 @@ import socket
 import psutil
 import pytest
 
+from tessel.net.certificates import make_certificates
+from tessel.net.connection import Credentials, KeepAlive, listen
+from tessel.protocol.carrying import Stretch
 from tessel.store import carrier, carriers
 from tessel.store.carriers import Carriers
 from tessel.store.parts import checksum
-from tessel.wire.carrying import Stretch
-from tessel.wire.certificates import make_certificates
-from tessel.wire.connection import Credentials, KeepAlive, listen
 
 DATA, KEY = os.urandom(3_000_001), bytes(32)
 WHOLE = range(len(DATA))

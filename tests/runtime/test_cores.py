@@ -3,7 +3,7 @@
 from collections import Counter, deque
 
 from tessel.node.cores import Booking, Cores, Tenant
-from tessel.wire.nodes import Run
+from tessel.protocol.nodes import Run
 
 
 class Node:

@@ -6,10 +6,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+from tessel.net import dials
+from tessel.net.connection import Credentials
+from tessel.protocol.nodes import Echo
 from tessel.store.peers import Peers
-from tessel.wire import dials
-from tessel.wire.connection import Credentials
-from tessel.wire.nodes import Echo
 
 
 def _bench(module, *words):

@@ -13,11 +13,11 @@ from tessel.core.ledger import Ledger, read_batches
 from tessel.core.master import Master, Spool
 from tessel.core.step import Outbox
 from tessel.node.main import DataDirectory
+from tessel.protocol.heads import JobRecord
 from tessel.store.disk import Disk
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
 from tessel.values import codec
-from tessel.wire.heads import JobRecord
 from tests.support.scripts import read_files
 
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from tessel.wire import framing
-from tessel.wire.framing import FrameReader, ProtocolError, append_frame
-from tessel.wire.nodes import Cancel, Stderr
+from tessel.protocol import framing
+from tessel.protocol.framing import FrameReader, ProtocolError, append_frame
+from tessel.protocol.nodes import Cancel, Stderr
 
 
 def frames(*messages):

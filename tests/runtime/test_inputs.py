@@ -4,8 +4,8 @@ import os
 
 import pytest
 
+from tessel.protocol.work import LARGE_BYTES, Body
 from tessel.store.parts import checksum
-from tessel.wire.work import LARGE_BYTES, Body
 from tessel.worker import storage
 
 DATA = os.urandom(LARGE_BYTES)

@@ -6,8 +6,8 @@ from unittest import mock
 import pytest
 
 from tessel.master.__main__ import MasterProcess
-from tessel.wire import script
-from tessel.wire.heads import Fenced
+from tessel.protocol import script
+from tessel.protocol.heads import Fenced
 
 
 @pytest.mark.parametrize("is_finishing", [False, True])

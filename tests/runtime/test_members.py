@@ -18,10 +18,10 @@ from tessel.core.writers import Writers
 from tessel.launch import templates
 from tessel.node import memory
 from tessel.node.workers import WorkerPool
-from tessel.wire import template
-from tessel.wire.heads import Member
-from tessel.wire.nodes import Extent, Seal
-from tessel.wire.work import Kind, Setup, Work
+from tessel.protocol import template
+from tessel.protocol.heads import Member
+from tessel.protocol.nodes import Extent, Seal
+from tessel.protocol.work import Kind, Setup, Work
 from tests.simulator.world import World, scaled_down
 from tests.support.clusters import running_cluster
 from tests.support.commands import Command
@@ -29,7 +29,7 @@ from tests.support.scripts import write_files
 
 BUGGY_MEMBER = """
 import asyncio
-from tessel.wire.loop import run_and_exit
+from tessel.net.loop import run_and_exit
 
 async def main():
     asyncio.get_running_loop().call_soon(lambda: 1 / 0)
@@ -43,8 +43,8 @@ import select
 from itertools import islice
 from tessel.core.graph import Graph
 from tessel.core.extents import Extents
-from tessel.wire.connection import Credentials, KeepAlive, connect, listen
-from tessel.wire.loop import run_and_exit
+from tessel.net.connection import Credentials, KeepAlive, connect, listen
+from tessel.net.loop import run_and_exit
 
 async def main():
     key, peers, graph = Credentials(bytes(32)), [], Graph(Extents(), None)
@@ -61,8 +61,8 @@ run_and_exit(main())
 
 BRACED_MEMBER = """
 import asyncio
-from tessel.wire.connection import SILENCE_LIMIT_BEATS, Credentials, connect, listen
-from tessel.wire.nodes import Ping
+from tessel.net.connection import SILENCE_LIMIT_BEATS, Credentials, connect, listen
+from tessel.protocol.nodes import Ping
 
 async def main():
     key, peers, heard = Credentials(bytes(32)), asyncio.Queue(), asyncio.Event()

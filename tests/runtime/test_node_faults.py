@@ -11,11 +11,11 @@ import pytest
 
 from tessel.node.main import DataDirectory
 from tessel.node.node import Node
+from tessel.protocol.heads import Member
+from tessel.protocol.nodes import Attach, Extent, Keep, Read, pack_number
+from tessel.protocol.work import LARGE_BYTES, Setup
 from tessel.store import disk
 from tessel.store.parts import checksum
-from tessel.wire.heads import Member
-from tessel.wire.nodes import Attach, Extent, Keep, Read, pack_number
-from tessel.wire.work import LARGE_BYTES, Setup
 from tests.promises.conftest import testbed  # noqa: F401
 from tests.promises.snippets import run as run_snippet
 from tests.promises.test_limits import cramped  # noqa: F401

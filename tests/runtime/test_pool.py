@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from tessel.head.grants import Grants
 from tessel.head.pool import allocate
-from tessel.wire.heads import Demand, Needs
+from tessel.protocol.heads import Demand, Needs
 
 PLENTY = 10**6
 

@@ -13,14 +13,14 @@ from tessel.core.copies import Copies, Pack
 from tessel.core.extents import Extents
 from tessel.core.hosts import Host
 from tessel.core.step import Outbox
+from tessel.protocol.heads import Member
+from tessel.protocol.nodes import Extent, Want
+from tessel.protocol.work import Part
 from tessel.store import pacing
 from tessel.store.disk import Disk
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import CHUNK_BYTES, Transfers
-from tessel.wire.heads import Member
-from tessel.wire.nodes import Extent, Want
-from tessel.wire.work import Part
 
 DATA = random.Random(0).randbytes(11 * CHUNK_BYTES + 17)
 EXTENT = Extent(1, 0, len(DATA), checksum(DATA))

@@ -10,11 +10,11 @@ import pytest
 
 from tessel.node.job import JobData
 from tessel.node.scrubbing import Scrubber
+from tessel.protocol.nodes import Hold
+from tessel.protocol.work import LARGE_BYTES, Part
 from tessel.store.disk import Disk
 from tessel.store.layout import Allocator
 from tessel.store.parts import checksum
-from tessel.wire.nodes import Hold
-from tessel.wire.work import LARGE_BYTES, Part
 from tests.support.clusters import running_cluster
 from tests.support.scripts import SCRIPT, write_files
 

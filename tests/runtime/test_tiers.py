@@ -8,11 +8,11 @@ from unittest import mock
 import pytest
 
 from tessel.node.job import JobData
+from tessel.protocol.nodes import Free, Hold, Keep, pack_number
+from tessel.protocol.work import LARGE_BYTES
 from tessel.store.layout import Allocator
 from tessel.store.parts import make_part
 from tessel.store.tiers import TieredDisk
-from tessel.wire.nodes import Free, Hold, Keep, pack_number
-from tessel.wire.work import LARGE_BYTES
 
 PACK = pack_number(1, 1)
 pytestmark = pytest.mark.parametrize("size", [100, 5000, 2 * LARGE_BYTES + 1])

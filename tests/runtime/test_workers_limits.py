@@ -8,9 +8,9 @@ import sys
 
 from tessel.node import stopwatch, workers
 from tessel.node.stopwatch import Sampler
+from tessel.protocol.framing import append_frame
+from tessel.protocol.work import Work
 from tessel.values import report
-from tessel.wire.framing import append_frame
-from tessel.wire.work import Work
 from tessel.worker import output
 from tests.promises.snippets import run
 from tests.support.commands import wait_until

@@ -9,7 +9,7 @@ from tests.support.scripts import PYTHON, SCRIPT, write_files
 
 THREAD_RETURNS_IN_A_COLLECTION = """
     import gc, threading
-    from tessel.script.renaming.census import search_heap
+    from tessel.objects.renaming.census import search_heap
 
     class Wanted:
         pass
@@ -54,8 +54,8 @@ THREAD_RETURNS_IN_A_COLLECTION = """
 
 THREAD_FILLS_A_TUPLE = """
     import gc, sys, threading
-    from tessel.script.renaming import pointers
-    from tessel.script.renaming.census import search_heap
+    from tessel.objects.renaming import pointers
+    from tessel.objects.renaming.census import search_heap
 
     def fill():
         def items():

@@ -5,7 +5,7 @@ from typing import Annotated, Literal, Optional
 
 import pytest
 
-from tessel.script.modes import (
+from tessel.usercode.modes import (
     Accumulate,
     Mode,
     Parameters,

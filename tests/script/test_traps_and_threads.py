@@ -9,7 +9,7 @@ SCRIPT = """
     import ctypes, sys
     import numpy as np
     from tessel import ReadWrite, sync, task
-    from tessel.script.renaming.memory import Region
+    from tessel.objects.renaming.memory import Region
 
     @task
     def step(field: ReadWrite[np.ndarray]):

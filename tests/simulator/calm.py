@@ -4,7 +4,7 @@ import random
 import tempfile
 from unittest import mock
 
-from tessel.wire.work import Kind
+from tessel.protocol.work import Kind
 from tests.simulator import masters
 from tests.simulator.program import Call, Program
 from tests.simulator.world import World

@@ -5,8 +5,8 @@ from collections import defaultdict
 
 from tessel.core.ledger import read_batches
 from tessel.core.tables import DONE, FAILED, READY, WAITING
+from tessel.protocol.script import Report
 from tessel.store.parts import checksum
-from tessel.wire.script import Report
 from tests.simulator.masters import KINDS
 from tests.simulator.program import LARGE_BYTES
 

@@ -2,8 +2,8 @@
 
 from unittest import mock
 
+from tessel.protocol.heads import Fenced, OpenJob
 from tessel.records.jobs import Jobs
-from tessel.wire.heads import Fenced, OpenJob
 
 
 class MemoryStore:

@@ -6,12 +6,12 @@ from functools import partial
 from tessel.core.hosts import Halt, Host
 from tessel.core.master import Master, Spool
 from tessel.master.caretaker import Caretaker
+from tessel.protocol import script
+from tessel.protocol.nodes import Attach, Attached, FromNode, Read, Reply, Stop
+from tessel.protocol.work import Define, Kind, Setup
 from tessel.store.parts import make_part, read_private
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
-from tessel.wire import script
-from tessel.wire.nodes import Attach, Attached, FromNode, Read, Reply, Stop
-from tessel.wire.work import Define, Kind, Setup
 from tests.simulator.clock import Process
 from tests.simulator.disks import Drive, SimulatedDisk
 from tests.simulator.network import Peers, connect, keep_alive

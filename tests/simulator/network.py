@@ -6,9 +6,9 @@ from collections import deque
 
 import msgspec
 
+from tessel.net.connection import SILENCE_LIMIT_BEATS
+from tessel.protocol.nodes import Reply
 from tessel.store.parts import checksum
-from tessel.wire.connection import SILENCE_LIMIT_BEATS
-from tessel.wire.nodes import Reply
 
 _CLOSE = None
 _decoders = {}

@@ -7,9 +7,9 @@ import msgspec
 
 from tessel.node.node import Node
 from tessel.node.room import Room, measure_room
-from tessel.wire.heads import Member
-from tessel.wire.nodes import Cause, Returned, ToNode
-from tessel.wire.work import Body, Corrupt, Finished, Outcome
+from tessel.protocol.heads import Member
+from tessel.protocol.nodes import Cause, Returned, ToNode
+from tessel.protocol.work import Body, Corrupt, Finished, Outcome
 from tessel.worker.lane import LaneOutputs
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tests.simulator.clock import Process

@@ -9,7 +9,7 @@ import argparse
 import random
 from collections import deque
 
-from tessel.wire.connection import SILENCE_LIMIT_BEATS
+from tessel.net.connection import SILENCE_LIMIT_BEATS
 
 _YEAR = 365 * 86400
 _PACK_GB = 1.0

@@ -8,8 +8,8 @@ import pytest
 from tessel.core import adoptions
 from tessel.node import orphans
 from tessel.node.writer import PackWriter
-from tessel.wire.nodes import Stop
-from tessel.wire.offers import Adopt
+from tessel.protocol.nodes import Stop
+from tessel.protocol.offers import Adopt
 from tests.simulator.faults import Faults
 from tests.simulator.neighbour import Neighbour
 from tests.simulator.nodes import Workers

@@ -11,9 +11,9 @@ import pytest
 from tessel.core.copies import Copies
 from tessel.core.reach import Reach
 from tessel.node.room import Room
+from tessel.protocol.nodes import Position
 from tessel.store import disk
 from tessel.store.mark import Mark
-from tessel.wire.nodes import Position
 from tests.simulator import program
 from tests.simulator.world import World, scaled_down, simulate
 

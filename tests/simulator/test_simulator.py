@@ -16,10 +16,10 @@ from tessel.core.hosts import Host
 from tessel.core.step import Outbox
 from tessel.node.cores import Cores
 from tessel.node.writer import PackWriter
+from tessel.protocol.heads import Member
+from tessel.protocol.nodes import Attach, Attached, Extent, Held, Hold, Position, pack_number
+from tessel.protocol.work import Setup
 from tessel.records.jobs import Jobs
-from tessel.wire.heads import Member
-from tessel.wire.nodes import Attach, Attached, Extent, Held, Hold, Position, pack_number
-from tessel.wire.work import Setup
 from tests.simulator.disks import SimulatedDisk
 from tests.simulator.nodes import NodeProcess
 from tests.simulator.world import World, simulate

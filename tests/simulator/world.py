@@ -27,8 +27,8 @@ from tessel.core import (
     writers,
 )
 from tessel.node import bundles, cores, job, node, orphans, session
+from tessel.protocol.heads import Fenced
 from tessel.store import disk, files, layout, parts, shelf, transfer
-from tessel.wire.heads import Fenced
 from tessel.worker import lane
 from tests.simulator import program as programs
 from tests.simulator.checker import Checker

@@ -2,7 +2,7 @@
 
 The *actors* are the script's thread, the one that shows outputs, the one that retires tasks, and a
 task that asks before each of its steps. Only one runs at a time. A thread can lose its turn at any
-line of `tessel.script.files`, and is likeliest to just after it has changed the disk.
+line of `tessel.paths`, and is likeliest to just after it has changed the disk.
 """
 
 import gc
@@ -89,7 +89,7 @@ class Scheduler:
     def _take_over(self):
         shower, retirer, link, locks = self._files._shower, self._files.retirer, self._link, {}
         for each in gc.get_objects():
-            if str(type(each).__module__).startswith(("tessel.script.files", "tessel.undo")):
+            if str(type(each).__module__).startswith(("tessel.paths", "tessel.undo")):
                 for name, value in list(getattr(each, "__dict__", {}).items()):
                     if isinstance(value, LOCKS):
                         setattr(each, name, locks.setdefault(value, Lock(value, self)))
@@ -144,7 +144,7 @@ class Scheduler:
 
     def _trace_call(self, frame, *_):
         file = frame.f_code.co_filename
-        is_watched = self.actor and self._odds and "/tessel/script/files/" in file
+        is_watched = self.actor and self._odds and "/tessel/paths/" in file
         return self._trace_line if is_watched and not file.endswith("retirer.py") else None
 
     def _trace_line(self, frame, event, _):

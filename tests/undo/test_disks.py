@@ -10,9 +10,9 @@ from pathlib import Path
 
 import pytest
 
+from tessel.system.durable import sync_path
+from tessel.system.removal import remove
 from tessel.undo.records import Head, Log
-from tessel.wire.durable import sync_path
-from tessel.wire.removal import remove
 from tests.support.commands import wait_until
 from tests.undo.harness import KILLED, NO_WATCHER, Project
 from tests.undo.test_kills import CHANGES, SHOW, prepare

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tessel.wire.removal import remove
+from tessel.system.removal import remove
 from tests.undo.test_strangers import CONVERT
 
 #: A stand-in for NFS, which may have no times of birth, attributes, leases or locks.

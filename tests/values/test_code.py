@@ -80,7 +80,7 @@ def prepare_node(position, claim):
     payload[position] = claim
     source = """if 1:
         import sys
-        from tessel.wire.work import Setup
+        from tessel.protocol.work import Setup
         from tessel.worker.executor import prepare
         prepare(Setup({}, sys.stdin.buffer.read()))
     """

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from tessel.protocol.work import Call
 from tessel.values import codec
 from tessel.values.errors import CannotTravel
-from tessel.wire.work import Call
 from tessel.worker.versions import Versions
 
 

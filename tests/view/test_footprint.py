@@ -13,7 +13,8 @@ from tessel.intercept.preload import with_preload
 WORKER = """
 import mmap, os, shutil, sqlite3, subprocess, sys, tempfile
 from pathlib import Path
-from tessel.values import origin, tree
+from tessel.values import origin
+from tessel.trees import tree
 from tessel.worker.files import footprint
 from tessel.worker.files.view import View
 

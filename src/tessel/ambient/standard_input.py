@@ -4,9 +4,9 @@ import fcntl
 import os
 import termios
 
+from tessel.system.memory_files import memory_file
 from tessel.values import errors
 from tessel.values._guard import Guard
-from tessel.values.memory_files import memory_file
 
 
 def has_text() -> bool:

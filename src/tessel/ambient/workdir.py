@@ -23,8 +23,8 @@ _PATHS: dict[str, list[tuple[int, int | None]]] = {
 }
 #: These stand between the user's code and the system.
 _GO_BETWEENS = {
-    *(("tessel.script.files.hooks", name) for name in ("__call__", "_report")),
-    *(("tessel.script.files.watcher", name) for name in ("<lambda>", "_ask")),
+    *(("tessel.paths.hooks", name) for name in ("__call__", "_report")),
+    *(("tessel.paths.watcher", name) for name in ("<lambda>", "_ask")),
 }
 _getcwd = os.getcwd
 _is_watched = False

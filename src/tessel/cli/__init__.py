@@ -16,8 +16,8 @@ def main() -> None:
     except BrokenPipeError:  # As in `tessel logs | head`.
         os._exit(128 + signal.SIGPIPE)
     except Exception as error:
-        from tessel.wire.cluster import ClusterError
-        from tessel.wire.heads import Fenced
+        from tessel.protocol.heads import Fenced
+        from tessel.system.errors import ClusterError
 
         if not isinstance(error, ClusterError | Fenced | OSError):
             raise

@@ -20,11 +20,12 @@ from tessel.launch import processes
 from tessel.launch.launcher import Launcher, describe_failures
 from tessel.launch.plans import FEWEST_NODES, Wishes, launcher_of, plan
 from tessel.master.caretaker import repair
-from tessel.wire.cluster import STARTED_WITH, Cluster, ClusterError, DamagedSettings
-from tessel.wire.durable import write_durably
-from tessel.wire.heads import DrainNode, Overview, Survey
-from tessel.wire.sizes import format_size
-from tessel.wire.wording import TO_MEND, plural, some_of
+from tessel.net.cluster import STARTED_WITH, Cluster, DamagedSettings
+from tessel.protocol.heads import DrainNode, Overview, Survey
+from tessel.protocol.sizes import format_size
+from tessel.protocol.wording import TO_MEND, plural, some_of
+from tessel.system.durable import write_durably
+from tessel.system.errors import ClusterError
 
 READY_SECONDS = 120.0
 _REFUSED_SECONDS = 3.0  # For a site's etcd, one of whose other members may yet let us in.

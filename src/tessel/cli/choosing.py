@@ -5,9 +5,9 @@ import re
 from collections.abc import Callable
 
 from tessel.cli.survey import SHORT_ID, JobState
-from tessel.wire.accounts import user_name
-from tessel.wire.cluster import ClusterError
-from tessel.wire.wording import harmless
+from tessel.net.accounts import user_name
+from tessel.protocol.wording import harmless
+from tessel.system.errors import ClusterError
 
 JOB_HELP = "its name, its script (such as study.py), or the start of its id"
 _SHORTEST_ID = 4  # So that a script's argument, typed without quotes, is not taken for an id.

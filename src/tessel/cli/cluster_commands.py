@@ -11,9 +11,10 @@ from tessel.cli.options import command, flag, number, option
 from tessel.cli.survey import NodeState, ask_heads, survey, survey_all
 from tessel.launch.hosts import MAX_MACHINES, read_hosts
 from tessel.launch.plans import Wishes, site_etcd
-from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.heads import AskStanding, Done, Recover, Standing
-from tessel.wire.wording import plural, some_of
+from tessel.net.cluster import Cluster
+from tessel.protocol.heads import AskStanding, Done, Recover, Standing
+from tessel.protocol.wording import plural, some_of
+from tessel.system.errors import ClusterError
 
 
 @command(

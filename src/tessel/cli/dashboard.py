@@ -7,8 +7,8 @@ import msgspec
 from tessel.cli import options
 from tessel.cli.options import command, number, option
 from tessel.cli.survey import survey_all
-from tessel.dashboard.view import View
-from tessel.wire.cluster import LOOPBACK, Cluster
+from tessel.cli.web.view import View
+from tessel.net.cluster import LOOPBACK, Cluster
 
 
 @command(
@@ -21,7 +21,7 @@ from tessel.wire.cluster import LOOPBACK, Cluster
 )
 def dashboard(directory: Path | None, host: str, port: int, token_file: Path | None) -> None:
     """Serve a live web page of jobs and nodes, and Prometheus metrics."""
-    from tessel.dashboard.server import serve  # Slow to import, and `--help` loads this module.
+    from tessel.cli.web.server import serve  # Slow to import, and `--help` loads this module.
 
     if directory is not None:
         Cluster(directory).settings()  # Refuses a directory that has no cluster.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from tessel.cli import options
 from tessel.cli.options import command, option
-from tessel.wire.cluster import ClusterError
+from tessel.system.errors import ClusterError
 
 _PICTURES = (".svg", ".png", ".pdf")
 _WINDOW = "2MB"  # A large script then soon waits, and hears that it is refused.

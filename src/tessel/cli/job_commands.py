@@ -9,11 +9,12 @@ from tessel.cli.options import command, flag, number, option
 from tessel.cli.survey import SHORT_ID, JobState, all_jobs, ask_any_head, ask_heads, survey
 from tessel.launch import embedded
 from tessel.launch.plans import launcher_of
-from tessel.wire.accounts import user_name
-from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.heads import CancelJob, Overview, Survey
-from tessel.wire.sizes import format_size
-from tessel.wire.wording import harmless
+from tessel.net.accounts import user_name
+from tessel.net.cluster import Cluster
+from tessel.protocol.heads import CancelJob, Overview, Survey
+from tessel.protocol.sizes import format_size
+from tessel.protocol.wording import harmless
+from tessel.system.errors import ClusterError
 
 _POLL_SECONDS = 0.2
 _ANY_USER = flag("--any-user", "allow another user's job")
@@ -48,8 +49,8 @@ def cancel(job: str, directory: Path | None, any_user: bool) -> None:
 def discard(names: list[str], directory: Path | None, every: bool, any_user: bool) -> None:
     """Remove stopped or kept jobs and their data. They can no longer be resumed or reused."""
     from tessel import undo
-    from tessel.script.files.transaction import job_of
-    from tessel.script.link import print_notice
+    from tessel.client.link import print_notice
+    from tessel.paths.transaction import job_of
 
     if bool(names) == every:
         raise ClusterError("name the jobs to discard, or give --all")

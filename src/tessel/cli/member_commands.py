@@ -11,8 +11,9 @@ from tessel.cli import options
 from tessel.cli.options import command, number, option
 from tessel.cli.survey import ask_heads
 from tessel.launch.plans import check_heads, site_etcd
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
-from tessel.wire.heads import Survey
+from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings
+from tessel.protocol.heads import Survey
+from tessel.system.errors import ClusterError
 
 _HEAD = re.compile(r"(\w[\w.-]*):(\d{1,5})(?::(\d{1,5}):(\d{1,5}))?", re.ASCII)
 _NAME = re.compile(r"\w[\w.-]{0,99}", re.ASCII)

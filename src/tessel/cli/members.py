@@ -21,8 +21,9 @@ from tessel.launch import logs, processes, templates
 from tessel.launch.network import own_address
 from tessel.launch.resources import share, usable_cores, usable_memory
 from tessel.launch.supervisor import fork, run_step, supervise
+from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings
+from tessel.system.errors import ClusterError
 from tessel.values import origin
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
 
 
 def serve(

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from tessel.wire.sizes import MAX_SLOTS, parse_size
+from tessel.protocol.sizes import MAX_SLOTS, parse_size
 
 Option = tuple[tuple[str, ...], dict[str, Any]]  #: The arguments of `add_argument`.
 

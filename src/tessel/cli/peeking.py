@@ -15,22 +15,23 @@ from tessel.cli import options
 from tessel.cli.choosing import JOB_HELP, matching, only_one, running_first
 from tessel.cli.options import command, option
 from tessel.cli.survey import SHORT_ID, JobState, all_jobs
+from tessel.net.cluster import Cluster
+from tessel.net.head_client import HeadClient
+from tessel.protocol.framing import Address
+from tessel.protocol.heads import Member
+from tessel.protocol.nodes import Found, Located, Request
+from tessel.protocol.peeks import Find, Tail, Written
+from tessel.protocol.wording import harmless
 from tessel.store import recipes
 from tessel.store.disk import Disk
 from tessel.store.parts import read_private
 from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
+from tessel.system.errors import ClusterError
+from tessel.trees import tree
 from tessel.undo import is_placeholder
-from tessel.values import tree
 from tessel.values.uses import Deed, Uses
-from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.framing import Address
-from tessel.wire.head_client import HeadClient
-from tessel.wire.heads import Member
-from tessel.wire.nodes import Found, Located, Request
-from tessel.wire.peeks import Find, Tail, Written
-from tessel.wire.wording import harmless
 
 _POLL_SECONDS = 0.2
 _JOB = option("job", metavar="JOB", help=JOB_HELP)

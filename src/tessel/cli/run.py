@@ -75,7 +75,7 @@ def run(script: list[str], directory: Path | None, **given: Any) -> None:
     if given["fresh"] and (given["undo"] or given["kept_paths"]):
         sys.exit("tessel: --fresh undoes nothing, and cannot go with --undo or `--keep PATH`")
 
+    from tessel.client.options import RunOptions
     from tessel.script.start import runner
-    from tessel.script.start.options import RunOptions
 
     runner.run(RunOptions(Path(script[0]), script[1:], directory, **given))

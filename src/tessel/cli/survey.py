@@ -10,14 +10,15 @@ import msgspec
 
 from tessel.head.return_rules import NO_DISK
 from tessel.launch import embedded, processes
-from tessel.wire import heads as wire
-from tessel.wire.accounts import user_name
-from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.framing import Address
-from tessel.wire.head_client import HeadClient
-from tessel.wire.insight import Insight
-from tessel.wire.job_names import Folder, title_of
-from tessel.wire.wording import harmless
+from tessel.net.accounts import user_name
+from tessel.net.cluster import Cluster
+from tessel.net.head_client import HeadClient
+from tessel.protocol import heads as wire
+from tessel.protocol.framing import Address
+from tessel.protocol.insight import Insight
+from tessel.protocol.job_names import Folder, title_of
+from tessel.protocol.wording import harmless
+from tessel.system.errors import ClusterError
 
 SHORT_ID = 8  #: How much of a job's id people see.
 _SHORT_NAME = 200

@@ -7,8 +7,8 @@ from collections.abc import Iterable
 import msgspec
 
 from tessel.cli.survey import SHORT_ID, HeadState, JobState, NodeState
-from tessel.wire.sizes import format_size
-from tessel.wire.wording import harmless, plural
+from tessel.protocol.sizes import format_size
+from tessel.protocol.wording import harmless, plural
 
 _MOST_NODES = 32  # More would push the heads and the trouble off the screen.
 

@@ -7,9 +7,9 @@ from tessel.cli import options, tables
 from tessel.cli.choosing import JOB_HELP, matching, only_one, running_first
 from tessel.cli.options import command, option
 from tessel.cli.survey import SHORT_ID, JobState, all_jobs
-from tessel.wire.cluster import ClusterError
-from tessel.wire.insight import Insight, Limit
-from tessel.wire.wording import format_duration, format_rate, harmless
+from tessel.protocol.insight import Insight, Limit
+from tessel.protocol.wording import format_duration, format_rate, harmless
+from tessel.system.errors import ClusterError
 
 _TEXT_COLUMNS = 100
 

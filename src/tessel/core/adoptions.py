@@ -21,7 +21,7 @@ from tessel.core.lineage import Lineage
 from tessel.core.step import Outbox
 from tessel.core.tables import RAN, SENT
 from tessel.core.undeclared.forwarding import Forwarding
-from tessel.wire.offers import Adopt, Decline, Lapsed, Offer, digest
+from tessel.protocol.offers import Adopt, Decline, Lapsed, Offer, digest
 
 _LEAST_PATIENCE_SECONDS, _MOST_PATIENCE_SECONDS = 1.0, 30.0
 _REVIEW_SECONDS, _REVIEW_SECONDS_AN_OFFER = 0.02, 2e-5

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from tessel.core.hosts import Host
-from tessel.wire.nodes import Extent
-from tessel.wire.work import Outcome, Stored
+from tessel.protocol.nodes import Extent
+from tessel.protocol.work import Outcome, Stored
 
 
 class Stage(Enum):

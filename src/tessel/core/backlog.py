@@ -8,8 +8,8 @@ from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 
 from tessel.core.hosts import Host
-from tessel.wire.nodes import Ran
-from tessel.wire.work import LARGE_BYTES
+from tessel.protocol.nodes import Ran
+from tessel.protocol.work import LARGE_BYTES
 
 _MOST_SECONDS = 2.0
 _FIRST_GUESS_BYTES, _FIRST_GUESS_SECONDS = 5e6, 0.1

@@ -10,9 +10,9 @@ from typing import ClassVar
 
 from tessel.core.columns import Column, Table
 from tessel.core.extents import FREED, Extents
+from tessel.protocol.work import Part
 from tessel.store.layout import Allocator
 from tessel.store.shelf import Shelf
-from tessel.wire.work import Part
 
 _AHEAD_BYTES = 2 * 2**30  # Besides those of the tasks that nodes have.
 _SPARE_BYTES = 256 * 2**20

@@ -16,8 +16,8 @@ from tessel.core.graph import Graph
 from tessel.core.hosts import Host
 from tessel.core.placement import describe_shortfall, weight
 from tessel.core.step import Outbox
-from tessel.wire.heads import Needs
-from tessel.wire.nodes import Claim, Recall
+from tessel.protocol.heads import Needs
+from tessel.protocol.nodes import Claim, Recall
 
 _TOKEN_CORES, _TOKEN_HOSTS = 0.01, 8
 _PEAK_SECONDS = 1.0  # Demand is the peak of the last one or two such spells.

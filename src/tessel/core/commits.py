@@ -26,8 +26,8 @@ from tessel.core.repeats import Repeats
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE, RAN
 from tessel.core.underway import Underway
-from tessel.wire.nodes import Ping, Ran, Recorded
-from tessel.wire.offers import WORTH_KEEPING_SECONDS
+from tessel.protocol.nodes import Ping, Ran, Recorded
+from tessel.protocol.offers import WORTH_KEEPING_SECONDS
 
 _REPAIR_ATTEMPTS = 2  # After these, it is quicker to run the unit again than to keep trying.
 

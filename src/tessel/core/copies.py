@@ -17,10 +17,10 @@ from tessel.core.extents import FREED, Extents
 from tessel.core.hosts import Host
 from tessel.core.relays import Readers
 from tessel.core.step import Outbox
-from tessel.wire.files import Loan
-from tessel.wire.framing import Address
-from tessel.wire.nodes import Extent, Free, Held, Hold, Position, Vacate, Want
-from tessel.wire.work import LARGE_BYTES
+from tessel.protocol.files import Loan
+from tessel.protocol.framing import Address
+from tessel.protocol.nodes import Extent, Free, Held, Hold, Position, Vacate, Want
+from tessel.protocol.work import LARGE_BYTES
 
 THIRD_COPY_SECONDS = 120.0
 _REPAIRS_A_NODE = 4  # As source or target.

@@ -23,7 +23,7 @@ from tessel.core.lanes import FEED_SECONDS, Layout
 from tessel.core.placement import Placement
 from tessel.core.tables import SENT
 from tessel.core.units import MASTER_SECONDS_A_UNIT, Plan, Planner, patience
-from tessel.wire.work import Lane
+from tessel.protocol.work import Lane
 
 _SHORT_SECONDS = 0.02  # Of a unit.
 _BUSY_FRACTION, _GAIN, _CLEAR_GAIN = 0.9, 1.1, 1.8

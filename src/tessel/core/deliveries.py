@@ -18,12 +18,12 @@ from tessel.core.lineage import Lineage
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE, FAILED
 from tessel.core.undeclared.order import Order
+from tessel.protocol.nodes import Extent
+from tessel.protocol.script import MAX_USES_BYTES, TOO_LARGE, Fetch, Piece, Region, Report, Values
+from tessel.protocol.tags import tag_of
+from tessel.protocol.work import SMALL_BYTES
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
-from tessel.wire.nodes import Extent
-from tessel.wire.script import MAX_USES_BYTES, TOO_LARGE, Fetch, Piece, Region, Report, Values
-from tessel.wire.tags import tag_of
-from tessel.wire.work import SMALL_BYTES
 
 _REPORTS = -1  # The request number under which extents are fetched for reports.
 _MESSAGE_VALUES = 16384

@@ -29,8 +29,8 @@ from tessel.core.undeclared.forwarding import Forwarding
 from tessel.core.underway import Underway
 from tessel.core.units import Plan, Planner
 from tessel.core.writers import Writers
-from tessel.wire.nodes import Cancel, Cause, Crew, Ran, Returned, Run, Split
-from tessel.wire.work import LARGE_BYTES, Define, Outcome
+from tessel.protocol.nodes import Cancel, Cause, Crew, Ran, Returned, Run, Split
+from tessel.protocol.work import LARGE_BYTES, Define, Outcome
 
 #: A worker's death costs its task no retry. But a task that is `FELLED` this often has failed.
 MAX_KILLS = 8

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from tessel.core.graph import Graph
-from tessel.wire.work import HELPER_PREFIX, SMALL_BYTES, Kind, Outcome
+from tessel.protocol.work import HELPER_PREFIX, SMALL_BYTES, Kind, Outcome
 
 _UNKNOWN_SECONDS = 100.0  # Long enough that a kind's first tasks get units of their own.
 _CALL_SECONDS = 15e-6  # What a worker spends on a call besides the function.

@@ -3,7 +3,7 @@
 from typing import ClassVar
 
 from tessel.core.columns import Column, Table
-from tessel.wire.nodes import Extent
+from tessel.protocol.nodes import Extent
 
 FREED = -1
 _ENTRY_OVERHEAD_BYTES = 120

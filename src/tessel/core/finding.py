@@ -4,9 +4,9 @@ from tessel.core.copies import Copies
 from tessel.core.graph import Graph
 from tessel.core.tables import DONE
 from tessel.core.undeclared.order import Order
-from tessel.wire.nodes import Found, Located
-from tessel.wire.peeks import Layer
-from tessel.wire.tags import WROTE, tag_of
+from tessel.protocol.nodes import Found, Located
+from tessel.protocol.peeks import Layer
+from tessel.protocol.tags import WROTE, tag_of
 
 
 def locate(layers: list[Layer], graph: Graph, copies: Copies, order: Order) -> Found:

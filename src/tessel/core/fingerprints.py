@@ -22,7 +22,7 @@ from tessel.core import _fingerprints
 from tessel.core.blobs import Blobs
 from tessel.core.columns import Column, Table, write
 from tessel.core.tables import Edges, Tasks, Versions
-from tessel.wire.work import (
+from tessel.protocol.work import (
     FOLDERS_FOUND,
     OLD_SIZES_FOUND,
     REPLACING_DIGITS,

@@ -37,9 +37,9 @@ from tessel.core.tables import (
     Tasks,
     Versions,
 )
-from tessel.wire import ground
-from tessel.wire.script import window_cost
-from tessel.wire.work import Kind
+from tessel.protocol import ground
+from tessel.protocol.script import window_cost
+from tessel.protocol.work import Kind
 
 _UNSETTLED = re.compile(b"[^%c%c]" % (DONE, FAILED))
 
@@ -86,7 +86,7 @@ class Graph:
         self.crashes: dict[int, str] = {}
         #: Versions that lineage made again with no checksum to compare, and in which epoch.
         self.remade: dict[int, int] = {}
-        self.has_grounds = False  #: Whether calls may have any; see `tessel.wire.ground`.
+        self.has_grounds = False  #: Whether calls may have any; see `tessel.protocol.ground`.
         self.unburdened: set[int] = set()  #: Failed tasks that have let go of their inputs.
         self.last_raised: set[int] = set()  #: Those that keep them, since they may end the script.
         self._settled = 1

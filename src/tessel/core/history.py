@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 
 import xxhash
 
-from tessel.wire.nodes import Position
+from tessel.protocol.nodes import Position
 
 
 class History:

@@ -23,8 +23,8 @@ from tessel.core.step import Outbox
 from tessel.core.tables import READY, SENT, WAITING
 from tessel.core.underway import Underway
 from tessel.core.writers import Writers
-from tessel.wire.nodes import Steer
-from tessel.wire.work import REPLAY, SHEAF_BYTES
+from tessel.protocol.nodes import Steer
+from tessel.protocol.work import REPLAY, SHEAF_BYTES
 
 _CORES_A_BATCH = 16  # A node takes a batch in a row for so many. Those can run as one unit.
 _MAX_CHAIN = 16

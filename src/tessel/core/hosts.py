@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 import xxhash
 
-from tessel.wire.heads import Member
+from tessel.protocol.heads import Member
 
 _FIRST_BENCH_SECONDS, _MAX_BENCH_SECONDS = 0.1, 8.0
 

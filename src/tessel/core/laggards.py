@@ -19,8 +19,8 @@ from tessel.core.graph import Graph
 from tessel.core.hosts import Host
 from tessel.core.roster import Roster
 from tessel.core.writers import Writers
-from tessel.wire.nodes import Ran
-from tessel.wire.work import Outcome
+from tessel.protocol.nodes import Ran
+from tessel.protocol.work import Outcome
 
 NOISE_SECONDS = 0.2  #: A busy machine may delay anything by this much.
 _NOTED_SECONDS = 0.02

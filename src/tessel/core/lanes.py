@@ -13,7 +13,7 @@ from collections.abc import Container
 from tessel.core.estimates import Estimates
 from tessel.core.graph import Graph
 from tessel.core.tables import READY, SENT, WAITING
-from tessel.wire.work import LARGE_BYTES
+from tessel.protocol.work import LARGE_BYTES
 
 FEED_SECONDS = 0.0004  #: From the end of a task to the start of its reader in another lane.
 _IMPORT_SECONDS, _FEED_BYTES_A_SECOND = 40e-6, 500e6

@@ -13,10 +13,10 @@ import msgspec
 from tessel.core.hosts import Halt
 from tessel.core.seen_times import SeenTimes
 from tessel.core.step import Outbox
-from tessel.wire.ground import Ground
-from tessel.wire.nodes import Extent
-from tessel.wire.script import Answer
-from tessel.wire.work import Stored
+from tessel.protocol.ground import Ground
+from tessel.protocol.nodes import Extent
+from tessel.protocol.script import Answer
+from tessel.protocol.work import Stored
 
 FORMAT, _POSITIONAL_FORMAT = 2, 1
 #: A release that mends what tasks give raises this; see `tessel.core.resume.levels`.

@@ -28,7 +28,7 @@ from tessel.core.hosts import Halt
 from tessel.core.ledger import Batch, Ledger
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE, FAILED
-from tessel.wire.tags import tag_of
+from tessel.protocol.tags import tag_of
 
 ABSENCE_SECONDS = 60.0  #: How long a node that may have the only copy is waited for.
 _NOTICE_SECONDS = 5.0

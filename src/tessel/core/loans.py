@@ -11,7 +11,7 @@ from collections import defaultdict
 from tessel.core.columns import gather
 from tessel.core.graph import Graph
 from tessel.core.tables import DONE
-from tessel.wire.work import Outcome
+from tessel.protocol.work import Outcome
 
 
 class Loans:

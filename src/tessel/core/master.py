@@ -37,13 +37,13 @@ from tessel.core.undeclared.redo import Redo
 from tessel.core.undeclared.retiring import Retiring
 from tessel.core.underway import Underway
 from tessel.core.writers import Writers
+from tessel.protocol import nodes, script
+from tessel.protocol.framing import Address
+from tessel.protocol.heads import JobRecord
+from tessel.protocol.offers import Lapsed
+from tessel.protocol.work import Define
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
-from tessel.wire import nodes, script
-from tessel.wire.framing import Address
-from tessel.wire.heads import JobRecord
-from tessel.wire.offers import Lapsed
-from tessel.wire.work import Define
 
 _LAZY_SECONDS = 0.02  # Between appends, and between progress reports, that nobody waits for.
 _LAZIEST_SECONDS, _HORIZON_OVER_PAUSE = 0.25, 20

@@ -17,7 +17,7 @@ from tessel.core.estimates import Estimates
 from tessel.core.graph import Graph
 from tessel.core.tables import READY
 from tessel.core.timings import Timings
-from tessel.wire.work import REPLAY
+from tessel.protocol.work import REPLAY
 
 _SWEPT_A_SECOND, _MAX_SLICE = 100_000, 4096  # In tasks: about a tenth of the master's time.
 _MAX_SWEPT_TASKS = 2**19

@@ -9,9 +9,9 @@ from collections.abc import Callable, Collection, Iterator
 
 from tessel.core.hosts import Host
 from tessel.core.step import Outbox
-from tessel.wire.nodes import Recall
-from tessel.wire.sizes import format_size
-from tessel.wire.work import Kind
+from tessel.protocol.nodes import Recall
+from tessel.protocol.sizes import format_size
+from tessel.protocol.work import Kind
 
 _TRANSFER_BYTES_A_SECOND = 500e6
 _QUEUE_SECONDS = 0.01  # Of work for each core, beyond what is running.

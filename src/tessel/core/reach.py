@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from tessel.core.hosts import Host
 from tessel.core.step import Outbox
-from tessel.wire.nodes import Probe
+from tessel.protocol.nodes import Probe
 
 _PEERS_A_PROBE = 3
 _RETRY_SECONDS = 0.5

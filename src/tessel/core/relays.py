@@ -16,7 +16,7 @@ A lane whose sender fails moves to that sender's own, which has just lost a read
 from collections.abc import Collection
 
 from tessel.core.hosts import Host
-from tessel.wire.framing import Address
+from tessel.protocol.framing import Address
 
 _LANES, _LANES_A_SENDER = 4, 5
 _ROUTE_LENGTH = 3

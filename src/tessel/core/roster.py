@@ -9,8 +9,8 @@ from tessel.core.graph import Graph
 from tessel.core.history import History
 from tessel.core.hosts import Halt, Host
 from tessel.core.step import Outbox
-from tessel.wire.heads import JobRecord, Member, Needs
-from tessel.wire.nodes import Attached, Usage
+from tessel.protocol.heads import JobRecord, Member, Needs
+from tessel.protocol.nodes import Attached, Usage
 
 _GATHER_SECONDS = 0.5  # Work waits this long for every member, so that partners are well chosen.
 _SURVEY_SECONDS = 10.0  # Repair waits this long: a pack's holders may simply not have connected.

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import xxhash
 
-from tessel.wire.work import TIMES_FOUND
+from tessel.protocol.work import TIMES_FOUND
 
 _DIGITS = 8  # Of each digest.
 
@@ -16,7 +16,7 @@ _DIGITS = 8  # Of each digest.
 class SeenTimes(NamedTuple):
     is_sure: bool
     order: int  #: A hash of that in which the inputs were made.
-    digests: tuple[tuple[int, bytes], ...]  #: By position; see `wire.work.TIMES`.
+    digests: tuple[tuple[int, bytes], ...]  #: By position; see `protocol.work.TIMES`.
 
     def agree_with(self, now: "SeenTimes") -> bool:
         then = dict(self.digests)

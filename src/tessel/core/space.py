@@ -10,7 +10,7 @@ from itertools import compress, count
 from tessel.core.copies import Copies
 from tessel.core.graph import Graph
 from tessel.core.hosts import Host
-from tessel.wire.sizes import format_size
+from tessel.protocol.sizes import format_size
 
 _FEW_HOSTS = 16  # Among more, the load evens out.
 _LITTLE_BYTES = 1 << 20

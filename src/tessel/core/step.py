@@ -4,8 +4,8 @@ from dataclasses import dataclass, field
 
 from tessel.core.attempts import Unit
 from tessel.core.hosts import Host
-from tessel.wire.framing import Message
-from tessel.wire.script import Notice
+from tessel.protocol.framing import Message
+from tessel.protocol.script import Notice
 
 
 @dataclass(slots=True)

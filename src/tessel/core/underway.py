@@ -4,7 +4,7 @@ from tessel.core.attempts import Unit
 from tessel.core.placement import Placement
 from tessel.core.space import Space
 from tessel.core.step import Outbox
-from tessel.wire.nodes import Cancel
+from tessel.protocol.nodes import Cancel
 
 
 class Underway:

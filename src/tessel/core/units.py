@@ -20,8 +20,8 @@ from tessel.core.graph import Graph
 from tessel.core.placement import Placement
 from tessel.core.ready import ReadyQueue
 from tessel.core.tables import READY
-from tessel.wire.nodes import is_lent
-from tessel.wire.work import SMALL_BYTES, Body, Call
+from tessel.protocol.nodes import is_lent
+from tessel.protocol.work import SMALL_BYTES, Body, Call
 
 _NOT_READY = re.compile(b"[^%c]" % READY)
 _MAX_TASKS = 8192

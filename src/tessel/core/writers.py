@@ -16,7 +16,7 @@ from tessel.core.attempts import Stage, Unit
 from tessel.core.copies import Copies, Pack
 from tessel.core.hosts import Host
 from tessel.core.step import Outbox
-from tessel.wire.nodes import Extent, Open, Seal, pack_number
+from tessel.protocol.nodes import Extent, Open, Seal, pack_number
 
 _MAX_LOG_BYTES = 32 * 2**20
 _MAX_BYTES = 2**30

@@ -7,7 +7,7 @@ import time
 from dataclasses import dataclass
 
 from tessel.launch.lifetime import start_child
-from tessel.wire.cluster import Cluster
+from tessel.net.cluster import Cluster
 
 GRACE_SECONDS = 10.0  #: A master that is being restarted will do the work itself.
 ROUTINE_SECONDS = 300.0

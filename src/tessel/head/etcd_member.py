@@ -12,9 +12,10 @@ from pathlib import Path
 from tessel.head import etcd_log
 from tessel.launch import etcd
 from tessel.launch.lifetime import start_child
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan
-from tessel.wire.durable import sync_path, write_durably
-from tessel.wire.removal import discard_folder
+from tessel.net.cluster import Cluster, HeadPlan
+from tessel.system.durable import sync_path, write_durably
+from tessel.system.errors import ClusterError
+from tessel.system.removal import discard_folder
 
 # etcd has no call that works without a majority, but it logs these as it starts.
 _LOG_END = re.compile(rb"newRaft .*lastindex: (\d+), lastterm: (\d+)")

@@ -10,8 +10,8 @@ import msgspec
 
 from tessel.head.pool import allocate
 from tessel.head.roster import Roster
-from tessel.wire.connection import Connection
-from tessel.wire.heads import Demand, Grant
+from tessel.net.connection import Connection
+from tessel.protocol.heads import Demand, Grant
 
 _REST_SECONDS = 0.002  # Between rounds, or this many times as long as the last one took:
 _REST_FACTOR = 10

@@ -18,16 +18,17 @@ from tessel.head.etcd_member import EtcdMember
 from tessel.head.return_rules import Start, Wait
 from tessel.head.upkeep import Upkeep
 from tessel.launch.etcd import client_url, peer_url
+from tessel.net.cluster import Cluster, HeadPlan
+from tessel.net.head_client import HeadClient
+from tessel.net.tls import client_context
+from tessel.protocol.heads import AskStanding, Recover, Standing
 from tessel.records.checked import CheckedStore
 from tessel.records.etcd import EtcdStore
 from tessel.records.gateway import Gateway
 from tessel.records.jobs import Jobs
 from tessel.records.store import StoreUnavailable
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan
-from tessel.wire.durable import write_durably
-from tessel.wire.head_client import HeadClient
-from tessel.wire.heads import AskStanding, Recover, Standing
-from tessel.wire.tls import client_context
+from tessel.system.durable import write_durably
+from tessel.system.errors import ClusterError
 
 _POLL_SECONDS, _SERVING_POLL_SECONDS = 0.1, 1.0
 _ANSWER_SECONDS = 2.0

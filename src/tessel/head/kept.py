@@ -2,8 +2,8 @@
 
 from collections import defaultdict
 
-from tessel.wire import kept
-from tessel.wire.heads import Job, NodeStatus
+from tessel.protocol import kept
+from tessel.protocol.heads import Job, NodeStatus
 
 
 def surplus(jobs: list[Job], nodes: list[NodeStatus], *, are_records_full: bool) -> list[Job]:

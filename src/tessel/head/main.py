@@ -18,14 +18,15 @@ import uvloop
 from tessel.head.server import Head
 from tessel.launch.network import listening_address
 from tessel.launch.processes import lock
+from tessel.net.cluster import Cluster, HeadPlan, SiteEtcd
+from tessel.net.connection import listen
+from tessel.net.loop import log_only_bugs
+from tessel.protocol import heads as wire
 from tessel.records.checked import CheckedStore
 from tessel.records.jobs import Jobs
 from tessel.records.sqlite import SqliteStore
-from tessel.wire import heads as wire
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, SiteEtcd
-from tessel.wire.connection import listen
-from tessel.wire.durable import sync_path
-from tessel.wire.loop import log_only_bugs
+from tessel.system.durable import sync_path
+from tessel.system.errors import ClusterError
 
 if TYPE_CHECKING:
     from tessel.head.keeper import Keeper

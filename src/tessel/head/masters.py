@@ -4,8 +4,8 @@ import logging
 
 from msgspec.structs import replace
 
-from tessel.wire import heads as wire
-from tessel.wire.connection import Connection
+from tessel.net.connection import Connection
+from tessel.protocol import heads as wire
 
 log = logging.getLogger(__name__)
 

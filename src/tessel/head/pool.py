@@ -13,7 +13,7 @@ import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from tessel.wire.heads import Demand
+from tessel.protocol.heads import Demand
 
 _MIN_SEATS_A_NODE = 4
 _SEATS_A_JOB = 8  # At least, in a fair share. This bounds the error of rounding.

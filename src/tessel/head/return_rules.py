@@ -22,7 +22,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import Enum, auto
 
-from tessel.wire.heads import Recover, Standing
+from tessel.protocol.heads import Recover, Standing
 
 NO_DISK = "too few sound disks for etcd"  #: Starts the reasons that call for an operator.
 _FOUNDING_TERM = 1  # Of the entries that list the first members. The first leader has a later one.

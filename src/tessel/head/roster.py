@@ -11,8 +11,8 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from tessel.wire import heads as wire
-from tessel.wire.connection import Connection
+from tessel.net.connection import Connection
+from tessel.protocol import heads as wire
 
 SETTLING_SECONDS = 4.0  #: Several times a node's longest wait between attempts to connect.
 _BATCH_SECONDS = 0.05

@@ -17,13 +17,13 @@ from tessel.head.grants import Grants
 from tessel.head.kept import surplus
 from tessel.head.masters import Masters
 from tessel.head.roster import Roster
+from tessel.net.background import spawn
+from tessel.net.cluster import Cluster
+from tessel.net.connection import Connection
+from tessel.net.head_client import HeadClient
+from tessel.protocol import heads as wire
 from tessel.records.jobs import Jobs
 from tessel.records.store import StoreUnavailable
-from tessel.wire import heads as wire
-from tessel.wire.background import spawn
-from tessel.wire.cluster import Cluster
-from tessel.wire.connection import Connection
-from tessel.wire.head_client import HeadClient
 
 if TYPE_CHECKING:
     from tessel.head.keeper import Keeper

@@ -5,9 +5,9 @@ import random
 
 import msgspec
 
+from tessel.protocol.sizes import format_size
 from tessel.records.etcd import EtcdStore
 from tessel.records.gateway import Gateway
-from tessel.wire.sizes import format_size
 
 _FULL_SHARE = 0.75
 _DEFRAGMENT_SECONDS = 300.0

@@ -11,7 +11,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-/* `tessel.wire.template` has the same list. */
+/* `tessel.protocol.template` has the same list. */
 static bool is_outside_signal(int number) {
     return number == SIGKILL || number == SIGTERM || number == SIGINT || number == SIGHUP ||
            number == SIGQUIT || number == SIGUSR1 || number == SIGUSR2;

@@ -16,12 +16,13 @@ import xxhash
 from tessel.intercept import observer
 from tessel.launch.processes import lock, members_command
 from tessel.launch.resources import usable_cores
-from tessel.wire import kept
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
-from tessel.wire.durable import write_durably
-from tessel.wire.job_names import Folder, Known, title_of
-from tessel.wire.removal import discard_folder
-from tessel.wire.sizes import parse_size
+from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings
+from tessel.protocol import kept
+from tessel.protocol.job_names import Folder, Known, title_of
+from tessel.protocol.sizes import parse_size
+from tessel.system.durable import write_durably
+from tessel.system.errors import ClusterError
+from tessel.system.removal import discard_folder
 
 HEAD = "head0"
 _KEPT_BYTES = 20 * 10**9  # For all of a user's embedded jobs, unless TESSEL_KEEP says otherwise.

@@ -10,8 +10,9 @@ import sys
 from pathlib import Path
 
 from tessel.launch.network import listening_address
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan
-from tessel.wire.tls import AUTHORITY, CERTIFICATE, KEY
+from tessel.net.cluster import Cluster, HeadPlan
+from tessel.net.tls import AUTHORITY, CERTIFICATE, KEY
+from tessel.system.errors import ClusterError
 
 # By etcd's changelogs. Earlier ones can corrupt their data, or fail to recover beside a learner.
 _OLDEST_VERSION = (3, 4, 14)

@@ -7,8 +7,8 @@ import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from tessel.wire.cluster import ClusterError
-from tessel.wire.sizes import MAX_SLOTS, parse_size
+from tessel.protocol.sizes import MAX_SLOTS, parse_size
+from tessel.system.errors import ClusterError
 
 MAX_MACHINES = 10_000
 _MACHINE = re.compile(r"(?:(\w[\w.-]*)@)?(\w[\w.-]*)", re.ASCII)

@@ -7,8 +7,9 @@ from tessel.launch import logs, processes
 from tessel.launch.etcd import find_etcd
 from tessel.launch.hosts import Machine
 from tessel.launch.network import lasting_ports
-from tessel.wire.cluster import LOOPBACK, Cluster, ClusterError, HeadPlan
-from tessel.wire.wording import plural
+from tessel.net.cluster import LOOPBACK, Cluster, HeadPlan
+from tessel.protocol.wording import plural
+from tessel.system.errors import ClusterError
 
 _MOST_LISTED = 20
 

@@ -10,9 +10,10 @@ from pathlib import Path
 
 import psutil
 
-from tessel.wire.cluster import ClusterError, NodePlan, Settings
-from tessel.wire.locks import lock_if_supported
-from tessel.wire.removal import discard_folder
+from tessel.net.cluster import NodePlan, Settings
+from tessel.system.errors import ClusterError
+from tessel.system.locks import lock_if_supported
+from tessel.system.removal import discard_folder
 
 _LEAST_FREE_BYTES = 16 * 2**30
 _IN_MEMORY = "tmpfs", "ramfs", "rootfs"

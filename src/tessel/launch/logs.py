@@ -8,7 +8,7 @@ import time
 from collections import deque
 from pathlib import Path
 
-from tessel.wire.cluster import Cluster
+from tessel.net.cluster import Cluster
 
 MAX_BYTES = 8 * 2**20
 _CHECK_SECONDS = 10.0

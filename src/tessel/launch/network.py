@@ -6,7 +6,8 @@ import itertools
 import random
 import socket
 
-from tessel.wire.cluster import LOOPBACK, ClusterError
+from tessel.net.cluster import LOOPBACK
+from tessel.system.errors import ClusterError
 
 # Below the range from which Linux gives ports to outgoing connections, one of which could
 # otherwise take a head's port while the head is down.

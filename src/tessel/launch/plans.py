@@ -16,15 +16,8 @@ from tessel.launch.processes import is_running
 from tessel.launch.resources import share
 from tessel.launch.slurm import SlurmLauncher, allocation
 from tessel.launch.ssh import SshLauncher
-from tessel.wire.cluster import (
-    LOOPBACK,
-    Cluster,
-    ClusterError,
-    LauncherName,
-    NodePlan,
-    Settings,
-    SiteEtcd,
-)
+from tessel.net.cluster import LOOPBACK, Cluster, LauncherName, NodePlan, Settings, SiteEtcd
+from tessel.system.errors import ClusterError
 
 FEWEST_NODES = 2  #: Every output is kept on two.
 _LAUNCHERS = {"local": Launcher, "ssh": SshLauncher, "slurm": SlurmLauncher, "other": Launcher}

@@ -20,9 +20,10 @@ from pathlib import Path
 
 import msgspec
 
-from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.locks import UNSUPPORTED, no_locks
-from tessel.wire.wording import some_of
+from tessel.net.cluster import Cluster
+from tessel.protocol.wording import some_of
+from tessel.system.errors import ClusterError
+from tessel.system.locks import UNSUPPORTED, no_locks
 
 _STOP_SECONDS = 10.0
 _FLOCK = struct.Struct("hhqqi4x")  # Its kind, three fields for its range, and its holder.

@@ -10,8 +10,9 @@ from tessel.launch import processes
 from tessel.launch.etcd import find_etcd
 from tessel.launch.launcher import Launcher
 from tessel.launch.network import lasting_ports
-from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.durable import write_durably
+from tessel.net.cluster import Cluster
+from tessel.system.durable import write_durably
+from tessel.system.errors import ClusterError
 
 VERSION = 1
 

@@ -13,7 +13,8 @@ from tessel.launch import processes
 from tessel.launch.hosts import Machine
 from tessel.launch.launcher import Launcher, head_machines
 from tessel.launch.supervisor import STARTED
-from tessel.wire.cluster import ClusterError, HeadPlan
+from tessel.net.cluster import HeadPlan
+from tessel.system.errors import ClusterError
 
 _START_SECONDS = 300.0
 #: srun would take these as `--cpus-per-task`, which overrides `--whole`.

@@ -22,8 +22,9 @@ from tessel.launch import remote
 from tessel.launch.hosts import Machine, port_or_count
 from tessel.launch.launcher import Launcher, describe_failures, head_machines
 from tessel.launch.network import is_loopback
-from tessel.wire.cluster import ClusterError, HeadPlan
-from tessel.wire.wording import plural
+from tessel.net.cluster import HeadPlan
+from tessel.protocol.wording import plural
+from tessel.system.errors import ClusterError
 
 _MOST_AT_ONCE = 32
 _COMMAND_SECONDS = 120

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from tessel.launch import embedded, logs
 from tessel.launch.lifetime import die_with
 from tessel.launch.processes import is_running
-from tessel.wire.cluster import Cluster
+from tessel.net.cluster import Cluster
 
 STARTED = "members started"  #: What each task of a Slurm step prints.
 _POLL_SECONDS = 0.05

@@ -10,7 +10,7 @@ import sys
 from typing import NamedTuple
 
 from tessel.intercept.preload import with_preload
-from tessel.wire.environment import at_start
+from tessel.protocol.environment import at_start
 
 
 class Template(NamedTuple):

@@ -31,24 +31,25 @@ from tessel.master.loans import Loans
 from tessel.master.observer import Observer
 from tessel.master.staging import Staging
 from tessel.master.stderr import StderrRelay
+from tessel.net.accounts import user_name
+from tessel.net.background import spawn
+from tessel.net.cluster import Cluster
+from tessel.net.connection import Connection, adopt, listen
+from tessel.net.head_client import Fenced, HeadClient
+from tessel.net.loop import run_and_exit
+from tessel.protocol import nodes, script
+from tessel.protocol.files import Lend, Reclaim, Stage
+from tessel.protocol.framing import Message, ProtocolError
+from tessel.protocol.heads import Member
+from tessel.protocol.insight import Observe
+from tessel.protocol.peeks import Find, Layers
+from tessel.protocol.work import Define
 from tessel.store.disk import Disk
 from tessel.store.parts import checksum
 from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Answer, Transfers
-from tessel.wire import nodes, script
-from tessel.wire.accounts import user_name
-from tessel.wire.background import spawn
-from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.connection import Connection, adopt, listen
-from tessel.wire.files import Lend, Reclaim, Stage
-from tessel.wire.framing import Message, ProtocolError
-from tessel.wire.head_client import Fenced, HeadClient
-from tessel.wire.heads import Member
-from tessel.wire.insight import Observe
-from tessel.wire.loop import run_and_exit
-from tessel.wire.peeks import Find, Layers
-from tessel.wire.work import Define
+from tessel.system.errors import ClusterError
 
 _TICK_SECONDS = 0.02
 _MIN_MAPPED_BYTES = 16 * 2**20

@@ -20,11 +20,11 @@ from tessel.core.ledger import read_batches
 from tessel.core.resume import load_packs
 from tessel.core.step import Outbox
 from tessel.master.dialer import Dialer
-from tessel.wire.cluster import Cluster
-from tessel.wire.head_client import Fenced, HeadClient
-from tessel.wire.heads import Member, Overview, Survey
-from tessel.wire.loop import run_and_exit
-from tessel.wire.nodes import Attach, Attached, FromNode, Held
+from tessel.net.cluster import Cluster
+from tessel.net.head_client import Fenced, HeadClient
+from tessel.net.loop import run_and_exit
+from tessel.protocol.heads import Member, Overview, Survey
+from tessel.protocol.nodes import Attach, Attached, FromNode, Held
 
 _SURVEY_SECONDS = 10.0
 _ROOM_PARTS = 4  # A job's third copies must fit in one of this many parts of the nodes' room.

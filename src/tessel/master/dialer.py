@@ -6,11 +6,11 @@ from collections.abc import Callable, Collection
 from typing import Protocol
 
 from tessel.core.hosts import Halt, Host
-from tessel.wire.connection import Connection, Credentials
-from tessel.wire.dials import Dials
-from tessel.wire.framing import Address, Message, ProtocolError
-from tessel.wire.heads import Member
-from tessel.wire.nodes import Attach, Attached, Discard, FromNode, NoRoom, Run, Stop
+from tessel.net.connection import Connection, Credentials
+from tessel.net.dials import Dials
+from tessel.protocol.framing import Address, Message, ProtocolError
+from tessel.protocol.heads import Member
+from tessel.protocol.nodes import Attach, Attached, Discard, FromNode, NoRoom, Run, Stop
 
 _REDIAL_SECONDS = 0.5
 _LEAVE_SECONDS = 0.2  # The job has finished, and a script that is killed now cannot say so.

@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from tessel.intercept.preload import loaded
-from tessel.wire.locks import lock_if_supported
+from tessel.system.locks import lock_if_supported
 
 
 @contextmanager

@@ -16,13 +16,13 @@ from pathlib import Path
 from tessel.core.hosts import Halt
 from tessel.core.master import Master
 from tessel.core.tables import DONE
+from tessel.protocol.carrying import Stretch
+from tessel.protocol.files import Lend, Loan, Reclaim
+from tessel.protocol.nodes import Read, lent_pack
+from tessel.protocol.script import Answer
+from tessel.protocol.work import Part
 from tessel.store import user_files
 from tessel.store.layout import Allocator
-from tessel.wire.carrying import Stretch
-from tessel.wire.files import Lend, Loan, Reclaim
-from tessel.wire.nodes import Read, lent_pack
-from tessel.wire.script import Answer
-from tessel.wire.work import Part
 
 _REVIEW_SECONDS, _POLL_SECONDS = 0.25, 0.02
 

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 import xxhash
 
-from tessel.wire.job_names import FOLDER_NOTE, REDO, TAKE, Wanted
+from tessel.protocol.job_names import FOLDER_NOTE, REDO, TAKE, Wanted
 
 
 def settle(job: Wanted, notes: Mapping[str, bytes]) -> tuple[dict[str, bytes], int]:

@@ -24,13 +24,13 @@ from tessel.core.hosts import Host
 from tessel.core.master import Master
 from tessel.core.tables import DONE
 from tessel.master.loans import Loans
+from tessel.net.background import spawn
+from tessel.protocol.files import STAGED_BYTES, Loan, Small, Stage, Staged
+from tessel.protocol.nodes import Extent, Place, patience
 from tessel.store import user_files
 from tessel.store.disk import Disk
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Network, Transfers
-from tessel.wire.background import spawn
-from tessel.wire.files import STAGED_BYTES, Loan, Small, Stage, Staged
-from tessel.wire.nodes import Extent, Place, patience
 
 _STREAMS = 8  # Each holds a few chunks in memory at most.
 _PLACED_BY_A_NODE = 4  # At once.

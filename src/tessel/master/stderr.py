@@ -7,7 +7,7 @@ import select
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from tessel.wire.nodes import Shown, Stderr
+from tessel.protocol.nodes import Shown, Stderr
 
 
 class StderrRelay:

@@ -21,7 +21,7 @@ from typing import NamedTuple
 import xxhash
 from msgspec.msgpack import decode, encode
 
-from tessel.wire.variables import MORE_IGNORED, ignored_variables
+from tessel.protocol.variables import MORE_IGNORED, ignored_variables
 
 _NOTE = "environment.1."
 _SOFTWARE = b"package:", b"program:"

@@ -6,10 +6,10 @@ from dataclasses import dataclass, replace
 
 import msgspec
 
+from tessel.protocol.nodes import Run
+from tessel.protocol.offers import Offer, digest
+from tessel.protocol.work import Body, Kind, Outcome, Stored
 from tessel.store.parts import checksum
-from tessel.wire.nodes import Run
-from tessel.wire.offers import Offer, digest
-from tessel.wire.work import Body, Kind, Outcome, Stored
 
 _FINGERPRINT_BYTES = 8
 

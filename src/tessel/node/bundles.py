@@ -14,10 +14,10 @@ import msgspec
 
 from tessel.node.attempts import Attempt
 from tessel.node.writer import Later
+from tessel.protocol.framing import Message
+from tessel.protocol.nodes import Run, Split, Want
+from tessel.protocol.work import LARGE_BYTES, Body, Call, Finished, Outcome, Part, Piece, Stored
 from tessel.store.parts import checksum, remove_files
-from tessel.wire.framing import Message
-from tessel.wire.nodes import Run, Split, Want
-from tessel.wire.work import LARGE_BYTES, Body, Call, Finished, Outcome, Part, Piece, Stored
 
 _MAX_HOLD_SECONDS = 5.0
 _decode, _encode = msgspec.msgpack.Decoder(Body).decode, msgspec.msgpack.Encoder().encode

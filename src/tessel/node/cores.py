@@ -13,7 +13,7 @@ from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from tessel.wire.nodes import Run
+from tessel.protocol.nodes import Run
 
 _LEAST_WEIGHT = 0.001
 _LONG_SECONDS = 10.0

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable
 
+from tessel.protocol.framing import Address
+from tessel.protocol.nodes import Attach, Crew, Relay
+from tessel.protocol.work import Feed
 from tessel.store.transfer import Network
-from tessel.wire.framing import Address
-from tessel.wire.nodes import Attach, Crew, Relay
-from tessel.wire.work import Feed
 
 
 class Feeds:

@@ -8,7 +8,7 @@ import struct
 import tempfile
 from pathlib import Path
 
-from tessel.wire.removal import discard_folder
+from tessel.system.removal import discard_folder
 
 # From linux/fs.h.
 _GET_FLAGS, _SET_FLAGS, _TOP_OF_HIERARCHY = 0x80086601, 0x40086602, 0x20000

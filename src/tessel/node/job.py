@@ -7,13 +7,7 @@ from functools import partial
 from pathlib import Path
 
 from tessel.node.user_files import UserFiles
-from tessel.store.disk import Disk
-from tessel.store.files import PackFiles
-from tessel.store.mark import Mark
-from tessel.store.parts import checksum
-from tessel.store.shelf import Shelf
-from tessel.store.transfer import Answer, Network, Transfers
-from tessel.wire.nodes import (
+from tessel.protocol.nodes import (
     Extent,
     Free,
     Held,
@@ -24,7 +18,13 @@ from tessel.wire.nodes import (
     pack_epoch,
     pack_number,
 )
-from tessel.wire.work import LARGE_BYTES, Part
+from tessel.protocol.work import LARGE_BYTES, Part
+from tessel.store.disk import Disk
+from tessel.store.files import PackFiles
+from tessel.store.mark import Mark
+from tessel.store.parts import checksum
+from tessel.store.shelf import Shelf
+from tessel.store.transfer import Answer, Network, Transfers
 
 _MARK_SYNC_SECONDS = 1.0
 

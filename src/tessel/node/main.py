@@ -13,6 +13,10 @@ from pathlib import Path
 
 import msgspec
 
+from tessel.net.cluster import Cluster
+from tessel.net.connection import Connection, listen
+from tessel.net.head_client import HeadClient
+from tessel.net.loop import run_and_exit
 from tessel.node.ballast import Ballast
 from tessel.node.folders import check_length, clear_work
 from tessel.node.node import Node
@@ -20,20 +24,16 @@ from tessel.node.room import Room, measure_room
 from tessel.node.session import Session
 from tessel.node.tails import Tails
 from tessel.node.workers import WorkerPool
+from tessel.protocol.framing import ProtocolError
+from tessel.protocol.heads import Member
+from tessel.protocol.nodes import ToNode
+from tessel.protocol.peeks import Tail
 from tessel.store.disk import Disk
 from tessel.store.peers import Peers
 from tessel.store.tiers import TieredDisk
-from tessel.wire.cluster import Cluster
-from tessel.wire.connection import Connection, listen
-from tessel.wire.durable import sync_path
-from tessel.wire.framing import ProtocolError
-from tessel.wire.head_client import HeadClient
-from tessel.wire.heads import Member
-from tessel.wire.locks import lock_if_supported, no_locks
-from tessel.wire.loop import run_and_exit
-from tessel.wire.nodes import ToNode
-from tessel.wire.peeks import Tail
-from tessel.wire.removal import discard_folder
+from tessel.system.durable import sync_path
+from tessel.system.locks import lock_if_supported, no_locks
+from tessel.system.removal import discard_folder
 
 STORE_FORMAT = 1
 _TICK_SECONDS = 0.1

@@ -14,14 +14,14 @@ from tessel.node.probe import echo
 from tessel.node.room import Room
 from tessel.node.scrubbing import Scrubber
 from tessel.node.session import Line, Session, Workers
+from tessel.protocol import nodes as wire
+from tessel.protocol.framing import ProtocolError
+from tessel.protocol.heads import Member, NodeStatus
+from tessel.protocol.nodes import pack_epoch
+from tessel.protocol.work import LARGE_BYTES
 from tessel.store.disk import Disk
 from tessel.store.layout import PAGE_BYTES
 from tessel.store.transfer import Network
-from tessel.wire import nodes as wire
-from tessel.wire.framing import ProtocolError
-from tessel.wire.heads import Member, NodeStatus
-from tessel.wire.nodes import pack_epoch
-from tessel.wire.work import LARGE_BYTES
 
 _LATE_SECONDS = 10.0  # The master that finishes a job may dial again before it ends.
 

@@ -21,12 +21,12 @@ from msgspec.structs import replace
 from tessel.node.attempts import Attempt
 from tessel.node.cores import Booking, Cores, Tenant
 from tessel.node.writer import Later
+from tessel.protocol.framing import Message
+from tessel.protocol.nodes import Cause, Extent, Returned, Stderr
+from tessel.protocol.offers import ORPHANS_PIPE, Adopt, Lapsed, Offer
+from tessel.protocol.work import LARGE_BYTES, Corrupt, Finished, Full, Outcome, Part
 from tessel.store.parts import checksum, remove_files
 from tessel.store.shelf import Shelf
-from tessel.wire.framing import Message
-from tessel.wire.nodes import Cause, Extent, Returned, Stderr
-from tessel.wire.offers import ORPHANS_PIPE, Adopt, Lapsed, Offer
-from tessel.wire.work import LARGE_BYTES, Corrupt, Finished, Full, Outcome, Part
 
 GRACE_SECONDS = 1800.0
 _MOST_PROTECTED_SECONDS = 300.0

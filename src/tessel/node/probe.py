@@ -2,9 +2,9 @@
 
 from collections.abc import Callable
 
+from tessel.protocol.framing import Address
+from tessel.protocol.nodes import Echo
 from tessel.store.transfer import Answer, Network
-from tessel.wire.framing import Address
-from tessel.wire.nodes import Echo
 
 _PAYLOAD = bytes(16 * 1024)  # More than a packet, since a network may lose only full ones.
 

@@ -18,7 +18,7 @@ from stat import S_ISREG
 from tessel.launch.embedded import home
 from tessel.node.memory import family_of
 from tessel.node.tails import open_stream
-from tessel.wire.peeks import DIRECT, PRINTED
+from tessel.protocol.peeks import DIRECT, PRINTED
 
 _PRINTED_NAME = "standard-output.txt"
 #: A file may take this much of the room that is left, so no number of them fills the disk.

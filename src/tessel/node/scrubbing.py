@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from tessel.node.job import JobData
-from tessel.wire.nodes import Extent
+from tessel.protocol.nodes import Extent
 
 _BYTES_A_SECOND = 4 * 2**20
 _SEEK_BYTES = 16 * 1024  # What each extent costs besides its size.

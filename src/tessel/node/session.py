@@ -17,13 +17,13 @@ from tessel.node.job import JobData
 from tessel.node.orphans import Heir, News, Orphans, Pool, went_well
 from tessel.node.probe import probe
 from tessel.node.writer import Later, OpenPacks, PackWriter
+from tessel.protocol import nodes as wire
+from tessel.protocol.framing import Address, Message
+from tessel.protocol.nodes import Cause, Extent, Ran, Returned, Usage
+from tessel.protocol.offers import ORPHANS_PIPE, WORTH_KEEPING_SECONDS, Adopt, Decline
+from tessel.protocol.work import GIVE_UP, Corrupt, Define, Feed, Finished, Full, Kind, Outcome, Work
 from tessel.store.parts import remove_files
 from tessel.store.transfer import Network
-from tessel.wire import nodes as wire
-from tessel.wire.framing import Address, Message
-from tessel.wire.nodes import Cause, Extent, Ran, Returned, Usage
-from tessel.wire.offers import ORPHANS_PIPE, WORTH_KEEPING_SECONDS, Adopt, Decline
-from tessel.wire.work import GIVE_UP, Corrupt, Define, Feed, Finished, Full, Kind, Outcome, Work
 
 _SMALL_PART_BYTES = 256 * 1024
 _QUIET_TICKS = 20

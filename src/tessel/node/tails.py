@@ -11,8 +11,8 @@ from typing import BinaryIO
 
 import msgspec
 
-from tessel.wire.nodes import Reply
-from tessel.wire.peeks import CALL_END, DIRECT, FOLLOWED, PRINTED, Tail, Written
+from tessel.protocol.nodes import Reply
+from tessel.protocol.peeks import CALL_END, DIRECT, FOLLOWED, PRINTED, Tail, Written
 
 _BACKLOG_BYTES = _REPLY_BYTES = 2**20
 

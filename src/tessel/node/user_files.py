@@ -15,13 +15,13 @@ from typing import TypeVar
 
 import msgspec
 
+from tessel.net.background import spawn
+from tessel.protocol.files import Loan
+from tessel.protocol.nodes import Extent, Place, Want, patience
+from tessel.protocol.work import Part
 from tessel.store import user_files
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Answer, Transfers
-from tessel.wire.background import spawn
-from tessel.wire.files import Loan
-from tessel.wire.nodes import Extent, Place, Want, patience
-from tessel.wire.work import Part
 
 T = TypeVar("T")
 

@@ -17,6 +17,8 @@ from typing import BinaryIO
 import msgspec
 
 from tessel.launch import templates
+from tessel.net.background import spawn
+from tessel.net.connection import Connection, adopt
 from tessel.node import remains
 from tessel.node.disk_probe import DiskProbe
 from tessel.node.folders import make_pool_folder
@@ -25,14 +27,13 @@ from tessel.node.session import Session
 from tessel.node.stderr import StderrPipe
 from tessel.node.stillness import Stillness
 from tessel.node.stopwatch import Sampler, Stopwatch, is_stopped, turns
+from tessel.protocol import template
+from tessel.protocol.framing import Message
+from tessel.protocol.nodes import Cause, LateWrite, Returned, Unfit
+from tessel.protocol.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Work
 from tessel.store.parts import remove_files
-from tessel.wire import gauge, template
-from tessel.wire.background import spawn
-from tessel.wire.connection import Connection, adopt
-from tessel.wire.framing import Message
-from tessel.wire.nodes import Cause, LateWrite, Returned, Unfit
-from tessel.wire.removal import discard_folder
-from tessel.wire.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Work
+from tessel.system import gauge
+from tessel.system.removal import discard_folder
 
 _IDLE_SECONDS = 60.0
 _STOP_POLL_SECONDS, _MOST_STOPPED_LOOKS = 2.0, 10

@@ -11,12 +11,12 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import compress
 
+from tessel.protocol.framing import Address, Message
+from tessel.protocol.nodes import Extent, Keep, Open, Sealed, Steer, Stored, Stranded
+from tessel.protocol.work import SHEAF_BYTES, Finished, Part
 from tessel.store.layout import Allocator
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Network
-from tessel.wire.framing import Address, Message
-from tessel.wire.nodes import Extent, Keep, Open, Sealed, Steer, Stored, Stranded
-from tessel.wire.work import SHEAF_BYTES, Finished, Part
 
 _ROUNDS_AT_ONCE, _FULL_ROUNDS_AT_ONCE = 2, 16  # The second keeps all streams busy during syncs.
 _FULL_BYTES = 8 * 2**20

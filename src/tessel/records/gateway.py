@@ -6,8 +6,8 @@ from typing import Any
 import aiohttp
 import msgspec
 
+from tessel.protocol.wording import TO_MEND
 from tessel.records.store import StoreUnavailable
-from tessel.wire.wording import TO_MEND
 
 REQUEST_SECONDS = 10.0
 _STALE_TOKEN = "invalid auth token", "revision of auth store is old"

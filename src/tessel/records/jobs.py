@@ -24,11 +24,19 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.msgpack import decode, encode
 
+from tessel.protocol.framing import Record
+from tessel.protocol.heads import (
+    MAX_VOLUME_ENTRIES,
+    Fenced,
+    Job,
+    JobRecord,
+    OpenJob,
+    Outdated,
+    Volume,
+)
 from tessel.records.checked import CheckedStore
 from tessel.records.store import Span, StoreUnavailable, only, under
-from tessel.wire.cluster import ClusterError
-from tessel.wire.framing import Record
-from tessel.wire.heads import MAX_VOLUME_ENTRIES, Fenced, Job, JobRecord, OpenJob, Outdated, Volume
+from tessel.system.errors import ClusterError
 
 FORMAT = 2
 _OLDER_FORMAT = b"1"  # It differs only in having no volumes.

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from tessel.records.store import Span, StoreUnavailable
-from tessel.wire.cluster import ClusterError
+from tessel.system.errors import ClusterError
 
 T = TypeVar("T")
 _Request = tuple[Callable[[], Any], "asyncio.Future[Any]"]

@@ -8,12 +8,12 @@ import sys
 from types import FrameType
 from typing import Any
 
-from tessel.script import advice
-from tessel.script.files import hooks
-from tessel.script.gating import sources
-from tessel.script.link import Link
-from tessel.script.threads import is_own_thread
-from tessel.wire.insight import Cell, Doing, Snapshot
+from tessel.client.link import Link
+from tessel.client.threads import is_own_thread
+from tessel.paths import hooks
+from tessel.protocol.insight import Cell, Doing, Snapshot
+from tessel.usercode import advice
+from tessel.usercode.gating import sources
 
 _RUNNING, _AT_END, _IDLE = Doing(), Doing("end"), Doing("idle")
 

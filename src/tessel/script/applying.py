@@ -12,7 +12,7 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from tessel.script import mapping
-from tessel.script.gating import sources
+from tessel.usercode.gating import sources
 
 if TYPE_CHECKING:
     from tessel.script.mapper import Mapper

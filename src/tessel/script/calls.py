@@ -14,25 +14,29 @@ import numpy as np
 
 from tessel.ambient.compiled import LIBRARIES
 from tessel.ambient.generators import untouched
-from tessel.script import native
-from tessel.script._calling import place_of
+from tessel.client.future import Future, make_future, pending_version, set_value
+from tessel.client.link import Link
+from tessel.cpython import native
+from tessel.cpython._calling import place_of
+from tessel.objects.containers import Search
+from tessel.objects.layout import assign
+from tessel.objects.renaming.plan import is_fixed, unwrap
+from tessel.objects.renaming.trap import is_plain_index
+from tessel.objects.sharing import twins
+from tessel.paths.undeclared.hints import seems_to_write
+from tessel.paths.undeclared.open_files import OpenFiles
 from tessel.script.ambient.homebound import _NO_LIBRARY, Homebound
 from tessel.script.ambient.installed.homes import Homes
-from tessel.script.containers import Search
-from tessel.script.declared.reads import may_raise
-from tessel.script.declared.widening import Widening
-from tessel.script.files.undeclared.hints import seems_to_write
-from tessel.script.files.undeclared.open_files import OpenFiles
-from tessel.script.future import Future, make_future, pending_version, set_value
-from tessel.script.gating import loader, sources
 from tessel.script.labels import Labels
-from tessel.script.layout import assign
-from tessel.script.link import Link
-from tessel.script.modes import Mode, Shape, Use
 from tessel.script.printing.output import Output
-from tessel.script.renaming.plan import is_fixed, unwrap
-from tessel.script.renaming.trap import is_plain_index
-from tessel.script.returned_arguments import (
+from tessel.script.start.hosted import ipython
+from tessel.script.submit import Form, Submit
+from tessel.script.tasks import Task
+from tessel.usercode.declared.reads import may_raise
+from tessel.usercode.declared.widening import Widening
+from tessel.usercode.gating import loader, sources
+from tessel.usercode.modes import Mode, Shape, Use
+from tessel.usercode.returned_arguments import (
     CONTAINERS,
     Operands,
     is_discarded,
@@ -41,12 +45,8 @@ from tessel.script.returned_arguments import (
     may_return_one_that_takes_over,
     require_kept,
 )
-from tessel.script.returned_paths import returned_path
-from tessel.script.sharing import twins
-from tessel.script.sites import Site, Sites
-from tessel.script.start.hosted import ipython
-from tessel.script.submit import Form, Submit
-from tessel.script.tasks import Task
+from tessel.usercode.returned_paths import returned_path
+from tessel.usercode.sites import Site, Sites
 from tessel.values import builtin, literals
 from tessel.values.calls import Packer
 from tessel.values.codec import encode

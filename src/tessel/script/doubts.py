@@ -8,11 +8,11 @@ import math
 import threading
 from typing import Any
 
+from tessel.client.link import Link
+from tessel.objects.sharing.aliases import Aliases
 from tessel.script.ambient.follower import Follower
 from tessel.script.failures import Failures
-from tessel.script.link import Link
 from tessel.script.replays import Batch, Replays
-from tessel.script.sharing.aliases import Aliases
 
 
 class Doubts:

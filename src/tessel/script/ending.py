@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from types import FrameType
 
-from tessel.script.link import JobStopped
+from tessel.client.link import JobStopped
 
 
 def is_success(error: BaseException | None) -> bool:

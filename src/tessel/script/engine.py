@@ -40,7 +40,7 @@ class Engine:
         return copy.deepcopy(value)
 
     def scratch(self, name: str) -> Path:
-        from tessel.script.files import sequential_scratch
+        from tessel.paths import sequential_scratch
 
         return sequential_scratch(name)
 

@@ -15,13 +15,13 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NoReturn
 
-from tessel.script.catchers import TooLateToCatch
-from tessel.script.gating import loader
-from tessel.script.link import JobStopped, Link
-from tessel.script.sites import Sites, Split
+from tessel.client.link import JobStopped, Link
+from tessel.protocol.script import Report
+from tessel.usercode.catchers import TooLateToCatch
+from tessel.usercode.gating import loader
+from tessel.usercode.sites import Sites, Split
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
-from tessel.wire.script import Report
 
 _ADVICE = (
     "No sync saw this exception. To carry on after it, catch it inside the task and return it. A"

@@ -1,8 +1,8 @@
 """What to call each task's outputs, for `tessel graph`. The master cannot read that from a call."""
 
-from tessel.script.link import Link
-from tessel.script.modes import Mode, Shape
-from tessel.wire.insight import Outputs
+from tessel.client.link import Link
+from tessel.protocol.insight import Outputs
+from tessel.usercode.modes import Mode, Shape
 
 
 class Labels:

@@ -5,12 +5,12 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
+from tessel.client.link import Link
 from tessel.script.failures import Failures
-from tessel.script.gating import loader, sources
-from tessel.script.link import Link
 from tessel.script.mapping import Callee
 from tessel.script.printing.output import Output
-from tessel.script.sites import Sites
+from tessel.usercode.gating import loader, sources
+from tessel.usercode.sites import Sites
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter

@@ -5,9 +5,9 @@ logs on the accumulator, in batches and in program order. Batches never end by t
 size of the logs, so that every run of a job submits the same tasks. Unless thousands of logs are
 waiting, they do not depend on other accumulators either, so an edit to one spares the others.
 
-A large array with many logs is split into parts (see `script.slabs`), until anything else needs it.
-Its first log and its newest are still replayed on the whole: copies of the array go stale as of the
-first, and the newest may be that of a call which waits, to see what a failed update has left.
+A large array with many logs is split into parts (see `objects.slabs`), until anything else needs
+it. Its first log and its newest are still replayed on the whole: copies of the array go stale as of
+the first, and the newest may be that of a call which waits, to see what a failed update has left.
 """
 
 import array
@@ -16,17 +16,18 @@ from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from tessel.script import slabs, spent
-from tessel.script.declared.updates import UNKNOWN
-from tessel.script.link import Link
+from tessel.client.link import Link
+from tessel.objects import slabs
+from tessel.objects.renaming.cell import Cell
+from tessel.paths import spent
+from tessel.protocol.script import Report
 from tessel.script.printing.output import Output
-from tessel.script.renaming.cell import Cell
-from tessel.script.sites import Site, Sites
+from tessel.usercode.declared.updates import UNKNOWN
+from tessel.usercode.sites import Site, Sites
 from tessel.values import builtin
 from tessel.values.calls import PackedTask
 from tessel.values.catalog import catalog
 from tessel.values.marks import Ref
-from tessel.wire.script import Report
 
 _IN_ALL = 2048  # Everyone's logs are replayed when this many wait.
 _MOST_OF_A_CALL = 64  # Accumulators.

@@ -4,12 +4,12 @@ A call that needs a failed task's output never runs, so what it writes has no ne
 by line the cell stops before that call, and the variable keeps what it had.
 """
 
-from tessel.script.containers import Search
-from tessel.script.future import pending_version, set_version
-from tessel.script.link import Link, Value
-from tessel.script.renaming.objects import Objects
+from tessel.client.future import pending_version, set_version
+from tessel.client.link import Link, Value
+from tessel.objects.containers import Search
+from tessel.objects.renaming.objects import Objects
+from tessel.protocol.script import Report
 from tessel.script.start.hosted import ipython
-from tessel.wire.script import Report
 
 
 class Salvage:

@@ -11,28 +11,29 @@ from pathlib import Path
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
+from tessel.client.future import Future, Hooks, on_drop
+from tessel.client.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
+from tessel.client.options import RunOptions
+from tessel.cpython import native
 from tessel.launch.embedded import Embedded, kept_limit
 from tessel.launch.masters import Master
 from tessel.launch.resources import peak_memory
-from tessel.script import engine, native
+from tessel.paths import Files, transaction
+from tessel.protocol.job_names import Wanted
+from tessel.protocol.peeks import Layer
+from tessel.protocol.script import Report, Summary
+from tessel.script import engine
 from tessel.script.ambient.start import watch
 from tessel.script.ending import committing, is_cut_short, is_own_error, is_success
 from tessel.script.failures import Failures
-from tessel.script.files import Files, transaction
-from tessel.script.future import Future, Hooks, on_drop
-from tessel.script.gating import gate, loader
-from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
 from tessel.script.printing.output import Output
 from tessel.script.printing.progress import Progress
-from tessel.script.sites import Sites
 from tessel.script.start import exits, half_written
-from tessel.script.start.options import RunOptions
+from tessel.usercode.gating import gate, loader
+from tessel.usercode.sites import Sites
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
 from tessel.values.setup import make_setup
-from tessel.wire.job_names import Wanted
-from tessel.wire.peeks import Layer
-from tessel.wire.script import Report, Summary
 
 if TYPE_CHECKING:
     from tessel.script.mapping import Callee

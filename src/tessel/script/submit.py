@@ -2,7 +2,7 @@
 
 Nearly every call only reads, or writes one thing that an earlier task made or wrote. Those take a
 short way, which is laid out once for each site. All others, and any of those that meets an alias,
-are planned by `script.renaming.plan`.
+are planned by `objects.renaming.plan`.
 """
 
 import functools
@@ -11,23 +11,12 @@ from pathlib import PurePath
 from typing import TYPE_CHECKING, Any
 
 from tessel.ambient import state
-from tessel.script._calling import address
-from tessel.script.declared.links import link_names, linked_parameters
-from tessel.script.declared.updates import UNKNOWN, Reach, reach_of
-from tessel.script.files import Files
-from tessel.script.files.describe import UnusualPaths
-from tessel.script.files.operands import SETS_PERMISSIONS
-from tessel.script.files.undeclared import hints
-from tessel.script.future import Future, pending_version, set_version
-from tessel.script.gating import looks
-from tessel.script.link import Link
-from tessel.script.modes import Mode, Shape, Use
-from tessel.script.path_containers import take_apart
-from tessel.script.printing import collectors
-from tessel.script.printing.output import Output
-from tessel.script.renaming.cell import Cell
-from tessel.script.renaming.escapes import has_escapes
-from tessel.script.renaming.plan import (
+from tessel.client.future import Future, pending_version, set_version
+from tessel.client.link import Link
+from tessel.cpython._calling import address
+from tessel.objects.renaming.cell import Cell
+from tessel.objects.renaming.escapes import has_escapes
+from tessel.objects.renaming.plan import (
     Aliased,
     NeedsCell,
     NeedsRelease,
@@ -40,10 +29,22 @@ from tessel.script.renaming.plan import (
     for_each_written,
     unwrap,
 )
+from tessel.paths import Files
+from tessel.paths.describe import UnusualPaths
+from tessel.paths.operands import SETS_PERMISSIONS
+from tessel.paths.path_containers import take_apart
+from tessel.paths.undeclared import hints
+from tessel.script.printing import collectors
+from tessel.script.printing.output import Output
 from tessel.script.replays import Replays
 from tessel.script.salvage import Salvage
-from tessel.script.sites import Site, Sites
-from tessel.values import builtin, tree
+from tessel.trees import tree
+from tessel.usercode.declared.links import link_names, linked_parameters
+from tessel.usercode.declared.updates import UNKNOWN, Reach, reach_of
+from tessel.usercode.gating import looks
+from tessel.usercode.modes import Mode, Shape, Use
+from tessel.usercode.sites import Site, Sites
+from tessel.values import builtin
 from tessel.values.calls import (
     NO_FILES,
     WRITTEN_OBJECT,
@@ -102,7 +103,7 @@ class Form:
         self._reaches: dict[str, Reach] = {}  # By parameter.
 
     def reach(self, item: object, cell: Cell, given: dict[Any, Any]) -> int:
-        """Say which part of an accumulator a call updates; see `script.declared.updates`."""
+        """Say which part of an accumulator a call updates; see `usercode.declared.updates`."""
         function, keys = self.packed.function or self.packed.program.function, self.shape.keys
         for key, name, _, _ in self.shape.objects if function is self.shape.function else ():
             if cell.parts and keys.get(name) == key and given[key] is item:

@@ -7,11 +7,11 @@ import types
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, overload
 
+from tessel.cpython._calling import calling_frame
+from tessel.protocol.sizes import parse_size
 from tessel.script import engine
-from tessel.script._calling import calling_frame
-from tessel.script.modes import Parameters, Shape
+from tessel.usercode.modes import Parameters, Shape
 from tessel.values import hooks
-from tessel.wire.sizes import parse_size
 
 if TYPE_CHECKING:
     from tessel.script.calls import Line, Prepared
@@ -60,7 +60,7 @@ class Task:
 
     def shape(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Shape:
         # Not earlier: these import NumPy, and a worker needs neither.
-        from tessel.script.declared import fields, overwrites, passed_on
+        from tessel.usercode.declared import fields, overwrites, passed_on
 
         parameters = self.parameters
         try:

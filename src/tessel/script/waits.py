@@ -8,14 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.script import engine
-from tessel.script.ambient.follower import Follower
-from tessel.script.calls import Caller
-from tessel.script.containers import Search
-from tessel.script.doubts import Doubts
-from tessel.script.failures import Failures
-from tessel.script.files import Files
-from tessel.script.future import (
+from tessel.client.future import (
     PENDING,
     Future,
     get_value,
@@ -25,23 +18,30 @@ from tessel.script.future import (
     set_version,
     value_of,
 )
+from tessel.client.link import Link, Value
+from tessel.objects.containers import Search
+from tessel.objects.renaming.cell import Cell
+from tessel.objects.renaming.objects import Objects
+from tessel.objects.renaming.remains import with_old_items
+from tessel.objects.sharing.aliases import Aliases
+from tessel.paths import Files
+from tessel.protocol.script import Report
+from tessel.script import engine
+from tessel.script.ambient.follower import Follower
+from tessel.script.calls import Caller
+from tessel.script.doubts import Doubts
+from tessel.script.failures import Failures
 from tessel.script.lifting.paths import PathLifter
-from tessel.script.link import Link, Value
 from tessel.script.mapper import Mapper
 from tessel.script.printing.output import Output
-from tessel.script.renaming.cell import Cell
-from tessel.script.renaming.objects import Objects
-from tessel.script.renaming.remains import with_old_items
 from tessel.script.residue.entries import Entries
 from tessel.script.residue.heir import Heir
 from tessel.script.residue.judge import Judge
 from tessel.script.residue.objects import Named
-from tessel.script.sharing.aliases import Aliases
-from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
+from tessel.usercode.sites import Sites
 from tessel.values import hooks
 from tessel.values.codec import decode_constants
-from tessel.wire.script import Report
 
 _NUMBERS = frozenset({int, float, bool, np.float64})
 _FETCH_AT_ONCE = 16384

@@ -10,8 +10,8 @@ import os
 import time
 
 from tessel.store.parts import read_private_from
-from tessel.values import tree
-from tessel.values.tree import Buffer, Joined
+from tessel.trees import tree
+from tessel.trees.tree import Buffer, Joined
 
 BARE_FROM_BYTES = 8 * 2**20
 END_BYTES = 64  #: More than any such tail.

@@ -20,10 +20,10 @@ from pathlib import Path
 
 import xxhash
 
-from tessel.wire import carrying
-from tessel.wire.carrying import Ended, Give, Stretch, Take
-from tessel.wire.connection import KEEP_ALIVE_SECONDS, KNOCK, SILENCE_LIMIT_BEATS, Credentials
-from tessel.wire.framing import Address, ProtocolError
+from tessel.net.connection import KEEP_ALIVE_SECONDS, KNOCK, SILENCE_LIMIT_BEATS, Credentials
+from tessel.protocol import carrying
+from tessel.protocol.carrying import Ended, Give, Stretch, Take
+from tessel.protocol.framing import Address, ProtocolError
 
 _SILENCE_SECONDS = (SILENCE_LIMIT_BEATS + 1) * KEEP_ALIVE_SECONDS
 _GIVER_PATIENCE_SECONDS = 60.0  # A taker reads nothing while its disk stalls.

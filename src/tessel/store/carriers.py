@@ -15,12 +15,12 @@ import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from tessel.net.connection import Credentials
+from tessel.protocol import carrying
+from tessel.protocol.carrying import Give, Keys, Stretch, Take
+from tessel.protocol.framing import Address
 from tessel.store.carrier import Carrier
 from tessel.store.disk import Carried
-from tessel.wire import carrying
-from tessel.wire.carrying import Give, Keys, Stretch, Take
-from tessel.wire.connection import Credentials
-from tessel.wire.framing import Address
 
 _MOST_PROCESSES = 12  # Enough for 25 Gbit/s each way with TLS.
 _PLAIN_STREAMS_A_PROCESS = 4  # With TLS it is one.

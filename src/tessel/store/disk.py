@@ -15,16 +15,16 @@ from typing import TypeVar
 
 import xxhash
 
+from tessel.net.connection import pulse
+from tessel.protocol.nodes import Extent
+from tessel.protocol.work import LARGE_BYTES
 from tessel.store.files import OUT_OF_DESCRIPTORS, PackFiles
 from tessel.store.holes import Holes
 from tessel.store.layout import PAGE_BYTES, pages
 from tessel.store.mark import Mark, decode_mark
 from tessel.store.parts import checksum_all
 from tessel.store.stalls import Stalls
-from tessel.wire.connection import pulse
-from tessel.wire.durable import sync_path
-from tessel.wire.nodes import Extent
-from tessel.wire.work import LARGE_BYTES
+from tessel.system.durable import sync_path
 
 T = TypeVar("T")
 #: The checksum of what was written; or None if the source failed; or why it could not be written.

@@ -8,10 +8,10 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from tessel.protocol.carrying import Stretch
+from tessel.protocol.nodes import Extent
+from tessel.protocol.work import LARGE_BYTES
 from tessel.store.bare import BARE_FROM_BYTES, END_BYTES, read_end
-from tessel.wire.carrying import Stretch
-from tessel.wire.nodes import Extent
-from tessel.wire.work import LARGE_BYTES
 
 #: These errors say nothing about a file, and pass once others are closed.
 OUT_OF_DESCRIPTORS = errno.EMFILE, errno.ENFILE

@@ -4,8 +4,8 @@ A pack is a sparse log, and one more file for each large extent. A log's space i
 by page, so an extent either has whole pages to itself or lies within one page that it shares.
 """
 
-from tessel.wire.nodes import Extent
-from tessel.wire.work import LARGE_BYTES, Part
+from tessel.protocol.nodes import Extent
+from tessel.protocol.work import LARGE_BYTES, Part
 
 PAGE_BYTES = 4096
 ALIGNMENT = 64

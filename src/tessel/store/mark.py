@@ -6,8 +6,8 @@ defence: other nodes have marks too, and the next append brings a new one.
 
 from typing import NamedTuple
 
+from tessel.protocol.nodes import Position
 from tessel.store.parts import checksum
-from tessel.wire.nodes import Position
 
 
 class Mark(NamedTuple):

@@ -9,7 +9,7 @@ import itertools
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from tessel.wire.framing import Address
+from tessel.protocol.framing import Address
 
 _STREAMS_A_SOURCE = 6
 

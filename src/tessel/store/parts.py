@@ -12,8 +12,8 @@ from collections.abc import Iterable, Sequence
 
 import xxhash
 
+from tessel.protocol.work import LARGE_BYTES, Part
 from tessel.store.layout import ALIGNMENT
-from tessel.wire.work import LARGE_BYTES, Part
 
 Buffer = bytes | bytearray | memoryview  #: Flat, with one byte an item.
 

@@ -6,15 +6,15 @@ import socket
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from tessel.net.background import spawn
+from tessel.net.connection import Connection, Credentials
+from tessel.net.dials import Dials
+from tessel.protocol.carrying import Stretch
+from tessel.protocol.framing import Address, ProtocolError
+from tessel.protocol.nodes import Keep, Relay, Reply, Request
 from tessel.store.carriers import Carriers
 from tessel.store.disk import Carried
 from tessel.store.transfer import Answer
-from tessel.wire.background import spawn
-from tessel.wire.carrying import Stretch
-from tessel.wire.connection import Connection, Credentials
-from tessel.wire.dials import Dials
-from tessel.wire.framing import Address, ProtocolError
-from tessel.wire.nodes import Keep, Relay, Reply, Request
 
 _IDLE_SECONDS = 30.0
 _RETRY_SECONDS = 1.0

@@ -10,9 +10,9 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 
+from tessel.protocol.framing import Record
 from tessel.store.parts import read_private_from
-from tessel.values.tree import Buffer, Joined
-from tessel.wire.framing import Record
+from tessel.trees.tree import Buffer, Joined
 
 BLOCK_BYTES = 256 * 1024  #: Each file is cut into blocks of this size, from its start.
 

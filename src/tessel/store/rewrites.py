@@ -9,9 +9,9 @@ import os
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from tessel.protocol.nodes import Extent
 from tessel.store.disk import Disk
-from tessel.wire.durable import sync_path
-from tessel.wire.nodes import Extent
+from tessel.system.durable import sync_path
 
 SLACK_BYTES = 2**20  # Of dead pages, in each log.
 

@@ -7,11 +7,11 @@ one as somebody who knows their checksums asks for them.
 
 from collections import Counter, defaultdict
 
+from tessel.protocol.nodes import Extent
+from tessel.protocol.work import LARGE_BYTES, Part
 from tessel.store.disk import Disk
 from tessel.store.layout import PAGE_BYTES, pages
 from tessel.store.rewrites import Rewrites
-from tessel.wire.nodes import Extent
-from tessel.wire.work import LARGE_BYTES, Part
 
 
 class Shelf:

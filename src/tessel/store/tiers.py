@@ -13,10 +13,10 @@ from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from pathlib import Path
 
+from tessel.protocol.nodes import Extent
+from tessel.protocol.work import LARGE_BYTES
 from tessel.store.disk import Carried, Disk, Fill
 from tessel.store.parts import checksum, checksum_all
-from tessel.wire.nodes import Extent
-from tessel.wire.work import LARGE_BYTES
 
 #: Half of the local disk's room, or this much, is left to running tasks. More extents spill.
 _MOST_KEPT_FREE = 64 * 2**30

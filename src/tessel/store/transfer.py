@@ -17,15 +17,15 @@ from typing import NamedTuple, Protocol
 
 import xxhash
 
+from tessel.protocol.carrying import Stretch
+from tessel.protocol.framing import Address
+from tessel.protocol.nodes import Extent, Read, Relay, Request, Want
+from tessel.protocol.work import LARGE_BYTES
 from tessel.store.disk import Carried, Fill
 from tessel.store.files import PackFiles
 from tessel.store.pacing import Pacer
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
-from tessel.wire.carrying import Stretch
-from tessel.wire.framing import Address
-from tessel.wire.nodes import Extent, Read, Relay, Request, Want
-from tessel.wire.work import LARGE_BYTES
 
 CHUNK_BYTES = LARGE_BYTES  # So an extent of the log is one chunk, checked before it is written.
 _SPANS_AHEAD, _SPANS_AHEAD_IN_ALL = 8, 128

@@ -7,13 +7,13 @@ from stat import S_ISREG
 
 import xxhash
 
+from tessel.protocol.files import Loan, Staged
+from tessel.protocol.nodes import Extent
+from tessel.protocol.work import LARGE_BYTES
 from tessel.store import bare, recipes
 from tessel.store.parts import checksum_all
-from tessel.values import tree
-from tessel.wire.durable import sync_path
-from tessel.wire.files import Loan, Staged
-from tessel.wire.nodes import Extent
-from tessel.wire.work import LARGE_BYTES
+from tessel.system.durable import sync_path
+from tessel.trees import tree
 
 
 def unpack(extents: list[tuple[Extent, str, int]], path: str, *, is_spare: bool) -> Staged | None:

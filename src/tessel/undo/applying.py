@@ -10,12 +10,12 @@ import stat
 from collections.abc import Callable, Iterable
 from os import lstat
 
+from tessel.system.removal import remove
 from tessel.undo import files, plans, stores
 from tessel.undo.jobs import LoggedRun, State
 from tessel.undo.metadata import Metadata, open_up, set_time
 from tessel.undo.plans import Plan, Rewrite
 from tessel.undo.saving import Saver
-from tessel.wire.removal import remove
 
 FOLDER = "left"  #: In a run's store, for its plan's slots.
 Changed = list[str]  # What a phase has to sync.

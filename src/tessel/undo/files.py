@@ -13,8 +13,8 @@ from os import lstat, stat_result  # By name: the script's process wraps `os.lst
 from pathlib import Path
 from typing import Any
 
-from tessel.wire import reading
-from tessel.wire.durable import sync_path, write_durably
+from tessel.system import reading
+from tessel.system.durable import sync_path, write_durably
 
 _CHUNK_BYTES = 1 << 20
 _MOST_SEPARATE_SYNCS = 200

@@ -6,12 +6,12 @@ import stat
 from collections.abc import Iterator
 from contextlib import suppress
 
+from tessel.system import renames
+from tessel.system.removal import remove
 from tessel.undo import files, flags, machines, seals, stores
 from tessel.undo.choices import AS_THEY_ARE, Choice, Refused
 from tessel.undo.jobs import Index, Job, LoggedRun
 from tessel.undo.records import DESTRUCTIVE, Kind, changed_paths
-from tessel.wire import renames
-from tessel.wire.removal import remove
 
 _NO_COPIES = "no-copies"  # A stopped run's list of the folders that began with other files.
 

@@ -6,6 +6,7 @@ from contextlib import contextmanager, suppress
 from os import lstat
 
 from tessel.intercept import observer
+from tessel.system.removal import remove
 from tessel.undo import (
     files,
     finding,
@@ -25,7 +26,6 @@ from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import Entry, Index, Job, LoggedRun, locked
 from tessel.undo.records import Head, Record
 from tessel.undo.running import ENDING, FINISHING, Run
-from tessel.wire.removal import remove
 
 
 def begin(

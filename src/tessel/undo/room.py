@@ -9,10 +9,10 @@ import errno
 import os
 from contextlib import suppress
 
+from tessel.system.removal import discard_folder
 from tessel.undo import asides, files
 from tessel.undo.jobs import LoggedRun, State
 from tessel.undo.records import Head
-from tessel.wire.removal import discard_folder
 
 RECORDED = "calls"  #: In the job's store.
 _LARGEST_RESERVE_BYTES = 1 << 30

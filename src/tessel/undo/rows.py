@@ -6,10 +6,10 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
+from tessel.system import reading
 from tessel.undo import files
 from tessel.undo.records import Kind, Record
 from tessel.undo.rewinding import Node
-from tessel.wire import reading
 
 Span = tuple[int, int]
 _MOST_COPIED_BYTES = 16 << 20

@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import closing, suppress
 
+from tessel.system.removal import remove
 from tessel.undo import files, neighbours, stores
 from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused
 from tessel.undo.jobs import LoggedRun
@@ -19,7 +20,6 @@ from tessel.undo.metadata import set_time
 from tessel.undo.records import Kind, Look, Record, changed_paths
 from tessel.undo.saving import Saver
 from tessel.undo.seals import Seal
-from tessel.wire.removal import remove
 
 _FOLDER = "open"  # In a run's folder. Each database has a numbered one in it.
 _ENDING = re.compile(r"[-.][^-./]*$")

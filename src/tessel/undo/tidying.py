@@ -7,11 +7,11 @@ from pathlib import Path
 
 from tessel.intercept.layout import HEAD_BYTES
 from tessel.intercept.preload import loaded
+from tessel.system.removal import discard_folder, remove
 from tessel.undo import files, flags, stores
 from tessel.undo.jobs import Index, Job, LoggedRun, locked
 from tessel.undo.records import Head, Kind
 from tessel.undo.survivors import TAKEN
-from tessel.wire.removal import discard_folder, remove
 
 SCRATCH = "scratch"  #: A folder in each of a run's stores.
 LITTER = "litter"  #: A list of paths outside them.

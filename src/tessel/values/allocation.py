@@ -10,8 +10,8 @@ import re
 import socket
 from collections.abc import Mapping
 
+from tessel.system.memory_files import memory_file
 from tessel.values import threads
-from tessel.values.memory_files import memory_file
 
 #: The script's, since the step that runs the nodes has none.
 CORES_A_RANK = "SLURM_CPUS_PER_TASK"

@@ -3,7 +3,7 @@
 import sys
 from typing import Any
 
-from tessel.values import bytecode
+from tessel.cpython import bytecode
 from tessel.values.recorder import replay
 from tessel.values.slabs import join, replay_rows, replay_slab, split
 

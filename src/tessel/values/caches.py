@@ -24,8 +24,8 @@ from typing import TYPE_CHECKING, Any
 
 from xxhash import xxh3_64_intdigest as hash64
 
+from tessel.cpython.bytecode import summarize
 from tessel.values import hooks
-from tessel.values.bytecode import summarize
 from tessel.values.catalog import catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class

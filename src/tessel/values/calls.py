@@ -17,6 +17,7 @@ from itertools import starmap
 from types import FunctionType
 from typing import Any, Protocol
 
+from tessel.protocol.work import Kind
 from tessel.values import builtin, codec, definitions, nodes, process, reach
 from tessel.values._marshal import dumps_within
 from tessel.values._walker import is_flat
@@ -31,7 +32,6 @@ from tessel.values.marks import Blob
 from tessel.values.nodes import Node
 from tessel.values.program import Options, Program, never
 from tessel.values.tables import TableEncoder, stands_alone
-from tessel.wire.work import Kind
 
 MAX_INLINE_BYTES = 4096
 _HEAVY_RUN = 16

@@ -12,8 +12,8 @@ from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+from tessel.cpython.bytecode import summarize
 from tessel.values import hooks
-from tessel.values.bytecode import summarize
 
 
 class Namespace:

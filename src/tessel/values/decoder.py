@@ -15,6 +15,7 @@ from tessel.values.encoder import METHOD_TYPES, ArrayTable, Encoder, can_travel
 from tessel.values.errors import TaskMisuse
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, Node
+from tessel.values.stored_names import MODULES
 
 _NO_TARGETS: dict[int, Any] = {}
 
@@ -267,6 +268,7 @@ def overwrite(target: np.ndarray, source: np.ndarray) -> np.ndarray:
 
 
 def _import(module: str, name: str) -> Any:
+    module = MODULES.get(module, module)
     found = sys.modules.get(module) or importlib.import_module(module)
     return functools.reduce(getattr, name.split("."), found) if name else found
 

@@ -3,7 +3,7 @@
 Each call has a copy of the table, which lacks what earlier calls have added to theirs. A look-up
 gives the same either way. So a worker only reports what a task added, and whether it did anything
 that depends on the keys (`worker.defaults`). As calls retire, the script keeps the additions in
-program order, and has a call that needed some run again with them (`script.sharing.defaults`).
+program order, and has a call that needed some run again with them (`objects.sharing.defaults`).
 """
 
 import collections

@@ -9,6 +9,8 @@ from collections.abc import Callable
 from types import ModuleType
 from typing import Any, TypeVar, cast
 
+from tessel.values.stored_names import STORED
+
 _STANDARD_LIBRARY = os.path.dirname(os.path.realpath(os.__file__)) + os.sep
 _TESSEL = os.path.dirname(os.path.dirname(os.path.realpath(__file__))) + os.sep
 
@@ -138,7 +140,7 @@ def find_import(value: Any, name: str | None = None) -> tuple[str, str] | None:
             for part in name.split("."):
                 found = getattr(found, part, None)
             if found is value:
-                return candidate, name
+                return STORED.get(candidate, candidate), name
     return None
 
 

@@ -2,8 +2,8 @@
 
 An *outline* is a hash of an object's own contents, in which each inner object counts only by its
 identity. Reading an object can fill caches in it, so where that may be so, an outline keeps enough
-to tell them from changes. It means nothing to another process. See `script.sharing.copies` for what
-it is for.
+to tell them from changes. It means nothing to another process. See `objects.sharing.copies` for
+what it is for.
 
 A *digest* is a quicker hash of the same, which knows nothing of caches and only of the usual
 classes. A sample whose digest is the same needs no new outline.

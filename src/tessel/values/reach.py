@@ -31,6 +31,7 @@ from typing import Any
 
 import numpy as np
 
+from tessel.cpython.bytecode import Summary, summarize
 from tessel.values import (
     annotations,
     caches,
@@ -41,7 +42,6 @@ from tessel.values import (
     places,
     singletons,
 )
-from tessel.values.bytecode import Summary, summarize
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT, ANNOTATIONS
 from tessel.values.encoder import CONSTANT_TYPES, Refer

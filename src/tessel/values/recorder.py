@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tessel.protocol.work import SHEAF_BYTES
 from tessel.values import arrays, codec, hooks
 from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
@@ -32,7 +33,6 @@ from tessel.values.modules import by_class
 from tessel.values.outlines import is_same, outline
 from tessel.values.process import float_error_state
 from tessel.values.sheaves import Block, Sheaf
-from tessel.wire.work import SHEAF_BYTES
 
 _METHODS = {"append", "appendleft", "extend", "add", "update", "subtract", "insert", "setdefault"}
 _IN_PLACE = "add sub mul truediv floordiv mod pow matmul and or xor lshift rshift".split()  # noqa: SIM905

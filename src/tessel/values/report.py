@@ -6,10 +6,10 @@ import marshal
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+from tessel.protocol import tags
+from tessel.trees.tree import Buffer
 from tessel.values.nodes import MARSHAL_VERSION
-from tessel.values.tree import Buffer
 from tessel.values.uses import Uses
-from tessel.wire import tags
 
 _FORMAT = 3
 MOST_MARSHALLED_BYTES = 2**30  #: In one string. `marshal` refuses 2 GiB.

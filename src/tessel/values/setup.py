@@ -15,6 +15,8 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+from tessel.protocol.environment import NODES_OWN
+from tessel.protocol.work import Setup
 from tessel.values import allocation, origin, threads
 from tessel.values.modules import (
     add_library_folders,
@@ -24,8 +26,6 @@ from tessel.values.modules import (
     prefer_library_folders,
 )
 from tessel.values.nodes import MARSHAL_VERSION
-from tessel.wire.environment import NODES_OWN
-from tessel.wire.work import Setup
 
 _FORMAT = 4
 #: These stay the node's even if the user's code names them.

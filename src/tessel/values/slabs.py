@@ -1,6 +1,6 @@
 """Replaying logs on a part of an accumulator, with the bits that the whole would have got there.
 
-A part is a run of a plain array's items: some of its rows, or a *slab*. `script.declared.updates`
+A part is a run of a plain array's items: some of its rows, or a *slab*. `usercode.declared.updates`
 has made sure that each log touches only those rows, or else updates each item by itself.
 
 Even so, NumPy may give an item other bits in the tail of a loop than in its vectorised body. So

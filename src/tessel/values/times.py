@@ -1,4 +1,4 @@
-"""Files' real times, which travel beside a call and are in no version; see `wire.work.TIMES`."""
+"""Files' real times, which travel beside a call and are in no version: `protocol.work.TIMES`."""
 
 import base64
 import marshal

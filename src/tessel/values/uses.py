@@ -1,8 +1,8 @@
 """What a task did to files that it did not declare. It is stored after the task's report.
 
 The bytes are the report, each write's packed tree, an index, a footer, and padding (see
-`tessel.wire.tags`). Paths under the folder in which the script started are relative to it, so that
-the folder may move. Files that the script gives to a task have the same form, with no report.
+`tessel.protocol.tags`). Paths under the folder in which the script started are relative to it, so
+that the folder may move. Files that the script gives to a task have the same form, with no report.
 """
 
 import struct
@@ -15,12 +15,12 @@ from typing import Any
 import msgspec
 import xxhash
 
+from tessel.protocol import tags
+from tessel.protocol.work import SCRATCH_MARK
+from tessel.trees.sights import Shape, Sight
+from tessel.trees.tree import Buffer, Packed, Tree
 from tessel.values import origin
 from tessel.values.locks import Lock
-from tessel.values.sights import Shape, Sight
-from tessel.values.tree import Buffer, Packed, Tree
-from tessel.wire import tags
-from tessel.wire.work import SCRATCH_MARK
 
 _MAGIC = b"uses.1"
 _FOOTER = struct.Struct(f"<QQ{len(_MAGIC)}s")  # Lengths of the report and of the index.

@@ -19,10 +19,10 @@ from typing import NoReturn
 import msgspec
 
 from tessel.launch.lifetime import adopt_orphans, die_with
-from tessel.wire import template as wire
-from tessel.wire.gauge import Gauge
-from tessel.wire.removal import discard_folder
-from tessel.wire.work import Setup
+from tessel.protocol import template as wire
+from tessel.protocol.work import Setup
+from tessel.system.gauge import Gauge
+from tessel.system.removal import discard_folder
 from tessel.worker.executor import prepare
 from tessel.worker.files.faults import is_full
 from tessel.worker.files.read_once import noting_imports

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tessel.protocol.work import Call
 from tessel.values import arrays, codec, defaults, definitions, places
 from tessel.values.compare import difference
 from tessel.values.decoder import Decoder
@@ -21,7 +22,6 @@ from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 from tessel.values.recorder import Handle
 from tessel.values.sheaves import Sheaf
 from tessel.values.snapshot import Mapped, Snapshot, changed_read
-from tessel.wire.work import Call
 from tessel.worker.programs import Program
 from tessel.worker.tables import MAX_SPILL_BYTES, Spill, spill_of
 from tessel.worker.versions import Loaded, Versions

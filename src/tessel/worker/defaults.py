@@ -4,13 +4,13 @@ import itertools
 from collections.abc import Callable
 from typing import Any
 
+from tessel.protocol.work import Body, Call
 from tessel.values import _defaults, codec, defaults, recorder, residue
 from tessel.values.defaults import Given, Place, Use
 from tessel.values.members import identities, mutable_objects
 from tessel.values.nodes import ATOMS
 from tessel.values.report import Review, Run, TaskReport, read_report
 from tessel.values.uses import Uses
-from tessel.wire.work import Body, Call
 from tessel.worker.arguments import Arguments
 from tessel.worker.storage import Inputs
 from tessel.worker.versions import Versions

@@ -23,6 +23,9 @@ from tessel.ambient.guest import Guest
 from tessel.ambient.installed import settings
 from tessel.ambient.installed.replayer import GoneTooFar
 from tessel.intercept.variables import log as _touches
+from tessel.protocol.offers import WORTH_KEEPING_SECONDS
+from tessel.protocol.work import SCRATCH_FOLDER, SCRATCH_MARK, Body, Call, Kind, Setup
+from tessel.system.gauge import Gauge
 from tessel.values import (
     blanks,
     codec,
@@ -39,9 +42,6 @@ from tessel.values.imports import Finder
 from tessel.values.nodes import ATOMS, UNPASSED
 from tessel.values.report import TaskReport
 from tessel.values.sheaves import Sheaf
-from tessel.wire.gauge import Gauge
-from tessel.wire.offers import WORTH_KEEPING_SECONDS
-from tessel.wire.work import SCRATCH_FOLDER, SCRATCH_MARK, Body, Call, Kind, Setup
 from tessel.worker import failures
 from tessel.worker.arguments import Arguments
 from tessel.worker.defaults import Defaults

@@ -8,8 +8,8 @@ import math
 from collections.abc import Sequence
 from itertools import chain
 
+from tessel.protocol.work import GIVE_UP, LARGE_BYTES, SATISFIED, Body, Feed, Lane, Part, Stored
 from tessel.store.parts import Buffer
-from tessel.wire.work import GIVE_UP, LARGE_BYTES, SATISFIED, Body, Feed, Lane, Part, Stored
 from tessel.worker.storage import Outputs
 
 

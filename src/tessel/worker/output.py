@@ -24,9 +24,9 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, cast
 
+from tessel.protocol.peeks import CALL_END, DIRECT, PRINTED
+from tessel.system.memory_files import memory_file
 from tessel.values import hooks, report
-from tessel.values.memory_files import memory_file
-from tessel.wire.peeks import CALL_END, DIRECT, PRINTED
 
 _libc = ctypes.PyDLL(None)
 _ADD_SEALS, _SEAL_SHRINK = 1033, 2

@@ -18,11 +18,22 @@ from typing import Any
 import msgspec
 
 from tessel.intercept.preload import LIBRARY
+from tessel.protocol.framing import Channel, Message
+from tessel.protocol.nodes import LateWrite
+from tessel.protocol.work import (
+    Body,
+    Corrupt,
+    Define,
+    Feed,
+    Finished,
+    Full,
+    Outcome,
+    Part,
+    Spent,
+    Work,
+)
+from tessel.system.gauge import Gauge
 from tessel.values import _audit
-from tessel.wire.framing import Channel, Message
-from tessel.wire.gauge import Gauge
-from tessel.wire.nodes import LateWrite
-from tessel.wire.work import Body, Corrupt, Define, Feed, Finished, Full, Outcome, Part, Spent, Work
 from tessel.worker import spawning
 from tessel.worker.executor import Executor
 from tessel.worker.files.read_once import READ_ONCE

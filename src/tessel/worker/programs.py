@@ -13,6 +13,7 @@ from types import ModuleType
 from typing import Any
 
 from tessel.ambient.state import limit_numba_threads
+from tessel.protocol.work import Kind
 from tessel.values import caches, codec, definitions, literals, places, setup
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
@@ -20,7 +21,6 @@ from tessel.values.imports import Finder
 from tessel.values.kinds import load_code
 from tessel.values.modules import add_library_folders
 from tessel.values.snapshot import changed_read
-from tessel.wire.work import Kind
 
 #: For each of the user's `lru_cache` functions, what its globals were while it was filled.
 _filled_under: dict[Any, tuple[int, bytes]] = {}

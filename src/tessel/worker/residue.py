@@ -9,13 +9,13 @@ from typing import Any
 from xxhash import xxh3_64_intdigest as hash64
 
 from tessel.ambient.carried import Carried, checksum
+from tessel.protocol.work import Body, Call, Kind
 from tessel.values import codec, residue
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 from tessel.values.report import TaskReport, read_report
 from tessel.values.residue import FRESH, Left, Start, State, Touches
 from tessel.values.uses import Uses
-from tessel.wire.work import Body, Call, Kind
 from tessel.worker.entries import Entries
 from tessel.worker.files.view import View
 from tessel.worker.programs import Program

@@ -12,8 +12,8 @@ from itertools import islice
 from pathlib import PurePath
 from stat import S_ISLNK, S_ISREG
 
+from tessel.system import reading
 from tessel.values import origin
-from tessel.wire import reading
 
 _CHUNK_BYTES = 2**20
 _MOST_ITEMS, _DEPTH = 64, 3

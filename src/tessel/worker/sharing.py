@@ -1,6 +1,6 @@
 """Following objects through calls: which ones a task changed, and which its outputs took over.
 
-The script needs this to tell when two copies of one object part ways; see `script.sharing.copies`.
+The script needs this to tell when two copies of one object part ways; see `objects.sharing.copies`.
 An object is named by its version and its *tag*, which is its number in that version's stored form.
 No version knows whether it has been copied from, so every written object is followed until it first
 changes. A *review* compares the followed objects with their outlines, and looks for them, and for
@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tessel.protocol.work import Call
 from tessel.values import arrays, codec, hooks, recorder
 from tessel.values._digest import Sample, doubtful
 from tessel.values.members import count_inside, decoded_identities, identities, mutable_objects
@@ -28,7 +29,6 @@ from tessel.values.outlines import Allowance, is_same, outline, take_digest
 from tessel.values.reducers import own_dict
 from tessel.values.report import Review, Run, View
 from tessel.values.windows import may_overlap, window_of
-from tessel.wire.work import Call
 from tessel.worker.appends import appended_to
 from tessel.worker.arguments import Arguments
 from tessel.worker.programs import Program
@@ -173,7 +173,7 @@ def _meetings(
 
 
 def _tell_if_equal(result: np.ndarray, written: list[Any]) -> None:
-    """The script may have taken a result for its argument; see `script.returned_arguments`."""
+    """The script may have taken a result for its argument; see `usercode.returned_arguments`."""
     if result.dtype.hasobject or any(item is result for item in written):
         return
     for item in written:

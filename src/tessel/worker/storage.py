@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from itertools import islice
 
+from tessel.protocol.work import LARGE_BYTES, SHEAF_BYTES, SMALL_BYTES, Body, Part, Stored
 from tessel.store import bare, recipes
 from tessel.store.parts import (
     Buffer,
@@ -23,10 +24,10 @@ from tessel.store.parts import (
     spool_part,
 )
 from tessel.store.recipes import BLOCK_BYTES, Recipe
-from tessel.values import sheaves, tree
+from tessel.trees import tree
+from tessel.trees.tree import Joined
+from tessel.values import sheaves
 from tessel.values.sheaves import StoredSheaf
-from tessel.values.tree import Joined
-from tessel.wire.work import LARGE_BYTES, SHEAF_BYTES, SMALL_BYTES, Body, Part, Stored
 
 _COSTLY_BYTES, _TRUST_SECONDS = 64 * 2**20, 5.0
 _MAX_PINNED_FILES = 32

@@ -10,11 +10,11 @@ import marshal
 from collections import Counter
 from typing import Any
 
+from tessel.protocol.work import LARGE_BYTES, Call
 from tessel.values import arrays, codec, defaults, sheaves
 from tessel.values.errors import CannotTravel, refuse
 from tessel.values.marks import Apply
 from tessel.values.snapshot import Mapped, Snapshot
-from tessel.wire.work import LARGE_BYTES, Call
 from tessel.worker import rooting
 from tessel.worker.storage import Inputs, Outputs
 

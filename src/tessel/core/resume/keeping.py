@@ -13,8 +13,8 @@ from tessel.core.graph import Graph
 from tessel.core.resume.skips import Resume
 from tessel.core.space import Space
 from tessel.core.step import Outbox
-from tessel.wire.sizes import format_size
-from tessel.wire.work import LARGE_BYTES, SMALL_BYTES
+from tessel.protocol.sizes import format_size
+from tessel.protocol.work import LARGE_BYTES, SMALL_BYTES
 
 _SHARE = 0.25  # Of the nodes' room, for two copies. It leaves more than a third copy takes.
 _MOST_COPIES = 3

@@ -7,7 +7,7 @@ higher level says what the user chose for all before it, so the question is aske
 from tessel.core.hosts import Halt
 from tessel.core.ledger import ANSWER_LEVEL, Batch, Ledger, PositionalBatch
 from tessel.core.resume.records import Records
-from tessel.wire.job_names import REDO, TAKE
+from tessel.protocol.job_names import REDO, TAKE
 
 #: What each level has mended in tasks' outcomes.
 MENDED = {

@@ -8,7 +8,7 @@ After a finished run every such call is news, and only the causes are told, not 
 from tessel.core.graph import Graph
 from tessel.core.resume.records import Records
 from tessel.core.step import Outbox
-from tessel.wire.work import HELPER_PREFIX
+from tessel.protocol.work import HELPER_PREFIX
 
 
 class Reasons:

@@ -16,7 +16,7 @@ from tessel.core.extents import FREED, Extents
 from tessel.core.fingerprints import Fingerprints
 from tessel.core.ledger import Batch, Done, Seen
 from tessel.core.seen_times import SeenTimes
-from tessel.wire.ground import Ground
+from tessel.protocol.ground import Ground
 
 #: The `batch` of a record that may not be used, and of record 0, which stands for none.
 VOID = 2**31 - 1

@@ -26,9 +26,9 @@ from tessel.core.resume.reasons import Reasons
 from tessel.core.resume.records import VOID, Records, Results
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE
-from tessel.wire.ground import Ground
-from tessel.wire.job_names import EARLIER_RELEASE
-from tessel.wire.script import FILES_NOTE
+from tessel.protocol.ground import Ground
+from tessel.protocol.job_names import EARLIER_RELEASE
+from tessel.protocol.script import FILES_NOTE
 
 _LEFT_NOTE = "left.1."
 _FAILS_AGAIN = "is not tried again: the script had seen it fail before it was stopped"

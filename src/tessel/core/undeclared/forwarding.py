@@ -16,8 +16,8 @@ from tessel.core.undeclared.order import Order
 from tessel.core.undeclared.priming import Priming
 from tessel.core.undeclared.reserve import Reserve
 from tessel.core.units import Plan
-from tessel.wire.tags import TOOK, WROTE, tag_of, to_carry, within
-from tessel.wire.work import SMALL_BYTES
+from tessel.protocol.tags import TOOK, WROTE, tag_of, to_carry, within
+from tessel.protocol.work import SMALL_BYTES
 
 _DIRECT_BYTES = 2**30
 _TRIALS = 8  # A function that was given files this often, and took none, is given no more.

@@ -11,8 +11,8 @@ from collections.abc import Iterable
 from tessel.core.columns import gather
 from tessel.core.graph import Graph
 from tessel.core.tables import READY, WAITING
-from tessel.wire.script import Report
-from tessel.wire.tags import tag_of
+from tessel.protocol.script import Report
+from tessel.protocol.tags import tag_of
 
 # Of the reports that the script holds, each counted as this much more than its data.
 _MAX_UNRETIRED_BYTES, _REPORT_BYTES = 32 * 2**20, 1024

@@ -14,8 +14,8 @@ from tessel.core.graph import Graph
 from tessel.core.tables import RAN
 from tessel.core.undeclared.doubts import Doubts
 from tessel.core.undeclared.trust import Trust
-from tessel.wire.tags import tag_of
-from tessel.wire.work import HELPER_PREFIX
+from tessel.protocol.tags import tag_of
+from tessel.protocol.work import HELPER_PREFIX
 
 _MARK = b"\1"
 _EVICTION_TASKS = 2**18

@@ -19,7 +19,7 @@ from tessel.core.undeclared.order import Order
 from tessel.core.undeclared.replaced import Replaced
 from tessel.core.undeclared.trust import Trust
 from tessel.core.units import Plan
-from tessel.wire.tags import tag_of
+from tessel.protocol.tags import tag_of
 
 _MAX_BYTES, _VERSION_BYTES = 2**30, 1024  # Each counts as this much more than its size.
 

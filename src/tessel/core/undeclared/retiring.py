@@ -10,7 +10,7 @@ from tessel.core.step import Outbox
 from tessel.core.undeclared.forwarding import Forwarding
 from tessel.core.undeclared.order import Order
 from tessel.core.undeclared.redo import Redo
-from tessel.wire import script
+from tessel.protocol import script
 
 _RETRY_SECONDS = 0.005
 

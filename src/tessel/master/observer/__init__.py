@@ -18,10 +18,19 @@ from tessel.master.observer.losses import Losses
 from tessel.master.observer.pace import Pace
 from tessel.master.observer.spans import Spans
 from tessel.master.observer.trace import Trace
-from tessel.wire.framing import Address, Message
-from tessel.wire.heads import JobStatus
-from tessel.wire.insight import Cell, Doing, Failed, Insight, Observe, Outputs, Recording, Snapshot
-from tessel.wire.script import Notice
+from tessel.protocol.framing import Address, Message
+from tessel.protocol.heads import JobStatus
+from tessel.protocol.insight import (
+    Cell,
+    Doing,
+    Failed,
+    Insight,
+    Observe,
+    Outputs,
+    Recording,
+    Snapshot,
+)
+from tessel.protocol.script import Notice
 
 _SNAPSHOT_SECONDS = 0.5
 _SECONDS_A_PACK = 1e-4  # Between counts of the packs, which then take under 1% of the time.

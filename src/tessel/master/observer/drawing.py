@@ -6,8 +6,8 @@ from collections.abc import Iterator
 
 from tessel.core.graph import Graph
 from tessel.core.tables import FAILED
-from tessel.wire.sizes import format_size
-from tessel.wire.work import HELPER_PREFIX
+from tessel.protocol.sizes import format_size
+from tessel.protocol.work import HELPER_PREFIX
 
 MAX_TASKS, MAX_EDGES = 300, 3000
 

@@ -20,8 +20,8 @@ from tessel.core.tables import DONE, RAN
 from tessel.master.observer import chains
 from tessel.master.observer.causes import Cause
 from tessel.master.observer.spans import Span
-from tessel.wire.insight import Cell, Doing, Limit
-from tessel.wire.work import HELPER_PREFIX, LARGE_BYTES
+from tessel.protocol.insight import Cell, Doing, Limit
+from tessel.protocol.work import HELPER_PREFIX, LARGE_BYTES
 
 _MEMORY_SECONDS = 30.0  # How fast "lately" forgets.
 _WAITING_SECONDS = 5.0

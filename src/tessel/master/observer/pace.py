@@ -6,7 +6,7 @@ from itertools import compress
 from tessel.core.master import Master
 from tessel.core.tables import FAILED
 from tessel.master.observer import chains
-from tessel.wire.work import HELPER_PREFIX
+from tessel.protocol.work import HELPER_PREFIX
 
 _MEMORY_SECONDS = 10.0
 _OVERDUE = 3

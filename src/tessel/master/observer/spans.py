@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
 from tessel.core.attempts import Unit
-from tessel.wire.work import Outcome
+from tessel.protocol.work import Outcome
 
 
 @dataclass(slots=True)

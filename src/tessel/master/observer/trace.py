@@ -10,7 +10,7 @@ import msgspec
 
 from tessel.core.graph import Graph
 from tessel.master.observer.spans import Span
-from tessel.wire.work import HELPER_PREFIX
+from tessel.protocol.work import HELPER_PREFIX
 
 _OPENING = b'{"displayTimeUnit":"ms","otherData":{"tessel_trace_format":1},"traceEvents":[\n'
 _CLOSING = b"\n]}\n"

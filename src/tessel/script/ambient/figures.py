@@ -14,7 +14,7 @@ from typing import Any
 from tessel.ambient import figures, handed
 from tessel.script.ambient.names import Text
 from tessel.script.printing.output import Output
-from tessel.script.sites import Site
+from tessel.usercode.sites import Site
 from tessel.values.errors import TaskMisuse
 
 Submit = Callable[[tuple[Any, ...], dict[str, Any]], tuple[int, Any, bool]]

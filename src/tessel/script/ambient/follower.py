@@ -7,6 +7,7 @@ from typing import Any
 
 from tessel.ambient import signals
 from tessel.ambient.generators import GENERATORS, untouched
+from tessel.client.link import Link
 from tessel.script.ambient.figures import Figures, Numbering, Submit
 from tessel.script.ambient.fills import Fills
 from tessel.script.ambient.foresight import foresee
@@ -14,12 +15,11 @@ from tessel.script.ambient.homebound import Homebound
 from tessel.script.ambient.installed import draws
 from tessel.script.ambient.leftovers import Leftovers
 from tessel.script.ambient.uses import Uses
-from tessel.script.link import Link
-from tessel.script.modes import Mode, Shape
 from tessel.script.printing.logs import Logs
 from tessel.script.printing.output import Output
 from tessel.script.residue.heir import Heir
-from tessel.script.sites import Site, Sites
+from tessel.usercode.modes import Mode, Shape
+from tessel.usercode.sites import Site, Sites
 from tessel.values import codec
 
 

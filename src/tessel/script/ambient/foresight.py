@@ -15,7 +15,7 @@ from tessel.ambient import data, guest, libraries
 from tessel.ambient.installed import packages, purposes, setters
 from tessel.script.ambient.figures import reads_figure_numbers
 from tessel.script.ambient.names import Text, last, parameters, text_with
-from tessel.script.gating import sources, syntax
+from tessel.usercode.gating import sources, syntax
 
 #: These change the tables that are known by name.
 _KNOWN = re.compile(

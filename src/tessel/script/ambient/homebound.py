@@ -19,12 +19,12 @@ from types import FrameType, ModuleType
 from typing import Any
 
 from tessel.ambient import compiled, elf, variables
+from tessel.client.options import RunOptions
 from tessel.script.ambient.foresight import Sight, words_in
 from tessel.script.engine import Engine
 from tessel.script.residue.heir import Heir
-from tessel.script.sites import Site
-from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
+from tessel.usercode.sites import Site
 from tessel.values.modules import find_compiled
 
 _NO_LIBRARY, _ONCE = "none", "once"
@@ -129,7 +129,7 @@ def _libraries_in(function: object, words: Iterable[str]) -> set[str]:
 @functools.cache
 def _engine() -> Engine:
     # Importing threadpoolctl sets a variable, which would be in the fingerprint of every call.
-    from tessel.script.checking.sequential import Sequential
+    from tessel.check.sequential import Sequential
 
     return Sequential(RunOptions(Path(), []))
 

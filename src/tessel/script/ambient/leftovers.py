@@ -16,14 +16,14 @@ from typing import Any
 
 from tessel.ambient import data, state
 from tessel.ambient.installed import packages, settings
+from tessel.client.link import Link
 from tessel.script.ambient.figures import Submit
 from tessel.script.ambient.foresight import Change, Sight
 from tessel.script.ambient.installed import draws, history
 from tessel.script.ambient.installed.hooks import for_statement
-from tessel.script.link import Link
 from tessel.script.printing.output import Output
 from tessel.script.residue.judge import home_note
-from tessel.script.sites import Site, Sites
+from tessel.usercode.sites import Site, Sites
 from tessel.values import codec, hooks
 from tessel.values.errors import TaskMisuse
 

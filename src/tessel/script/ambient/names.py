@@ -8,7 +8,7 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
-from tessel.script.gating import loader, sources, syntax
+from tessel.usercode.gating import loader, sources, syntax
 from tessel.values.modules import is_user_module
 
 Function = ast.FunctionDef | ast.Lambda

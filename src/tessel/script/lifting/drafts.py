@@ -9,7 +9,7 @@ import sys
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
-from tessel.script.gating import sources
+from tessel.usercode.gating import sources
 
 if TYPE_CHECKING:
     from tessel.script.lifting.paths import PathLifter

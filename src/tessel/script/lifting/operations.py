@@ -3,7 +3,7 @@
 import pkgutil
 from typing import Any
 
-from tessel.script.modes import ReadWriteFile
+from tessel.usercode.modes import ReadWriteFile
 
 
 def on_paths(operands: list[ReadWriteFile], name: str, /, *args: Any, **kwargs: Any) -> Any:

@@ -5,9 +5,9 @@ from pathlib import PosixPath
 from typing import Any, NamedTuple
 
 from tessel.ambient import variables
-from tessel.script.files import hooks
-from tessel.script.files.names import is_within, parents
-from tessel.script.files.operands import (
+from tessel.paths import hooks
+from tessel.paths.names import is_within, parents
+from tessel.paths.operands import (
     BY_SCRIPT,
     FILE,
     FOLDER,
@@ -17,10 +17,10 @@ from tessel.script.files.operands import (
     NEW,
     Operand,
 )
-from tessel.script.files.scratch import ScratchPath, unwrap
-from tessel.script.files.whereabouts import Place, Whereabouts
+from tessel.paths.scratch import ScratchPath, unwrap
+from tessel.paths.whereabouts import Place, Whereabouts
 from tessel.script.lifting.path_table import Deed, Row
-from tessel.values.tree import READ, WRITE
+from tessel.trees.tree import READ, WRITE
 
 UPDATE = READ | WRITE
 FROM_TASK = object()  #: As a plan's result: only the task can tell.

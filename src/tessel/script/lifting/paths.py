@@ -10,13 +10,13 @@ import weakref
 from types import FrameType, MethodType
 from typing import TYPE_CHECKING, Any
 
+from tessel.client.future import value_of
+from tessel.paths import Files, hooks
+from tessel.paths.names import is_within
+from tessel.paths.operands import FILE, FOLDER, GONE, LINK
+from tessel.paths.whereabouts import Place
 from tessel.script import engine
 from tessel.script.failures import Failures
-from tessel.script.files import Files, hooks
-from tessel.script.files.names import is_within
-from tessel.script.files.operands import FILE, FOLDER, GONE, LINK
-from tessel.script.files.whereabouts import Place
-from tessel.script.future import value_of
 from tessel.script.lifting import operations
 from tessel.script.lifting.drafts import Draft, users_frame
 from tessel.script.lifting.path_plans import (
@@ -31,9 +31,9 @@ from tessel.script.lifting.path_plans import (
 from tessel.script.lifting.path_table import ROWS, STARTERS, WITH_TARGET, Deed, Row
 from tessel.script.lifting.programs import plan_program
 from tessel.script.tasks import Options, Task
+from tessel.trees.tree import READ, WRITE
 from tessel.values.errors import CannotTravel
 from tessel.values.nodes import ATOMS
-from tessel.values.tree import READ, WRITE
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter

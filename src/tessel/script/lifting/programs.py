@@ -4,14 +4,14 @@ import os
 import shutil
 from typing import Any
 
-from tessel.script.files import commands, hooks
-from tessel.script.files.commands import Command
-from tessel.script.files.operands import FILE, GONE
-from tessel.script.files.whereabouts import Place
+from tessel.paths import commands, hooks
+from tessel.paths.commands import Command
+from tessel.paths.operands import FILE, GONE
+from tessel.paths.whereabouts import Place
 from tessel.script.lifting.path_plans import UPDATE, Plan, Planner, Use
 from tessel.script.lifting.path_table import ROWS
+from tessel.trees.tree import READ, WRITE
 from tessel.values.nodes import ATOMS
-from tessel.values.tree import READ, WRITE
 
 _OPTIONS = {"check", "shell", "stderr", "stdout"}
 

@@ -13,7 +13,7 @@ from types import BuiltinMethodType, CodeType, FunctionType, MethodType, ModuleT
 from typing import Any
 
 from tessel.ambient import logs
-from tessel.script.gating import looks, sources
+from tessel.usercode.gating import looks, sources
 from tessel.values.definitions import read
 from tessel.values.modules import is_user_class, is_user_file, is_user_module
 

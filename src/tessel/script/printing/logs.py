@@ -18,12 +18,12 @@ from collections.abc import Collection, Iterable
 from typing import Any
 
 from tessel.ambient import logs
-from tessel.script.files import hooks
-from tessel.script.gating import looks
+from tessel.paths import hooks
 from tessel.script.printing.output import Output
 from tessel.script.printing.repeats import Repeats
 from tessel.script.printing.streams import Guarded
 from tessel.script.printing.views import View, has_users_code
+from tessel.usercode.gating import looks
 from tessel.values import hooks as value_hooks
 from tessel.values.modules import is_user_class
 

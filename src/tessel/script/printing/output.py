@@ -28,8 +28,8 @@ from functools import partial
 from posix import dup, dup2, stat  # Those in `os` are watched.
 from typing import Any, Protocol
 
-from tessel.script.files import hooks
-from tessel.script.link import Link
+from tessel.client.link import Link
+from tessel.paths import hooks
 from tessel.script.printing.overflow import Overflow
 from tessel.script.printing.redirect import Redirect
 from tessel.script.printing.streams import Guarded, watch_descriptor

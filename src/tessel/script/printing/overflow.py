@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import BinaryIO
 
-from tessel.script.files import hooks
+from tessel.paths import hooks
 
 Printed = tuple[int, int, bytes]  #: A task's ticket, its site and its output.
 

@@ -7,18 +7,18 @@ import threading
 import time
 from collections import deque
 
+from tessel.client.link import JobStopped, Link
+from tessel.client.options import RunOptions
+from tessel.paths import hooks
+from tessel.protocol.insight import Failed, Recording, Snapshot
+from tessel.protocol.script import Report
+from tessel.protocol.wording import format_duration, harmless
 from tessel.script.activity import Activity
-from tessel.script.files import hooks
-from tessel.script.link import JobStopped, Link
 from tessel.script.printing import status_line
 from tessel.script.printing.progress_lines import describe, name_waits, summarize
 from tessel.script.start.hosted import ipython
-from tessel.script.start.options import RunOptions
+from tessel.system.errors import ClusterError
 from tessel.values.report import read_report
-from tessel.wire.cluster import ClusterError
-from tessel.wire.insight import Failed, Recording, Snapshot
-from tessel.wire.script import Report
-from tessel.wire.wording import format_duration, harmless
 
 _SAMPLE_SECONDS = 0.1
 _QUIET_SECONDS = 2.0  # A script that ends sooner shows nothing.

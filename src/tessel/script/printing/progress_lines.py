@@ -2,9 +2,9 @@
 
 import os
 
-from tessel.script import advice
-from tessel.wire.insight import Limit, Snapshot
-from tessel.wire.wording import format_duration, format_rate
+from tessel.protocol.insight import Limit, Snapshot
+from tessel.protocol.wording import format_duration, format_rate
+from tessel.usercode import advice
 
 _NOTABLE_SHARE = 0.25
 

@@ -6,8 +6,8 @@ import sys
 import threading
 from typing import TYPE_CHECKING, Any
 
-from tessel.script.files import hooks
-from tessel.script.link import JobStopped
+from tessel.client.link import JobStopped
+from tessel.paths import hooks
 from tessel.script.printing.streams import USES
 
 if TYPE_CHECKING:

@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from tessel.script.files import hooks
+from tessel.paths import hooks
 
 #: Flushing is not among them: what is owed is flushed as it arrives.
 USES = frozenset(

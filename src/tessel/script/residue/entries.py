@@ -9,11 +9,11 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from tessel.script.link import Link
+from tessel.client.link import Link
+from tessel.client.threads import is_own_thread
 from tessel.script.printing.output import Output
 from tessel.script.residue.judge import Judge
 from tessel.script.residue.lines import users_line
-from tessel.script.threads import is_own_thread
 from tessel.values import caches, hooks
 from tessel.values.entries import Entry
 from tessel.values.residue import Lookups, Variable

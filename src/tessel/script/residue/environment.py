@@ -9,8 +9,8 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 
 from tessel.intercept.variables import COMPILED, PYTHONS
+from tessel.protocol.script import Report
 from tessel.values.residue import Settings, Touches
-from tessel.wire.script import Report
 
 _SCRIPTS = "\0"  # In place of the value of a variable that is as the script has it.
 

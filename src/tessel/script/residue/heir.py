@@ -18,15 +18,15 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from tessel.ambient import compiled, heap, images, keepers
-from tessel.script.gating import sources
-from tessel.script.link import Link
+from tessel.client.link import Link
+from tessel.client.threads import is_own_thread
 from tessel.script.printing.output import Output
 from tessel.script.residue import _tripwire
 from tessel.script.residue.judge import Judge, home_note
 from tessel.script.residue.lines import users_line
 from tessel.script.residue.variables import Variables
-from tessel.script.sites import Site
-from tessel.script.threads import is_own_thread
+from tessel.usercode.gating import sources
+from tessel.usercode.sites import Site
 from tessel.values import hooks, residue
 from tessel.values.residue import State, Variable
 

@@ -6,18 +6,18 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from tessel.script.link import JobStopped, Link
+from tessel.client.link import JobStopped, Link
+from tessel.protocol.script import Distrust, Report, Suspect
 from tessel.script.residue import habits
 from tessel.script.residue.environment import Environment, is_stale
 from tessel.script.residue.habits import Habits, Meeting
 from tessel.script.residue.objects import Named, Names
 from tessel.script.residue.recency import Recency
 from tessel.script.residue.starts import Starts
-from tessel.script.sites import Site, Sites
+from tessel.usercode.sites import Site, Sites
 from tessel.values import residue
 from tessel.values.report import read_report
 from tessel.values.residue import FRESH, Left, Lookups, Start, State, Touches, Value, Variable
-from tessel.wire.script import Distrust, Report, Suspect
 
 _NOTE = "residue."
 #: A line runs in order once it has needed this many primings, each after only a few calls.

@@ -2,7 +2,7 @@
 
 from types import FrameType
 
-from tessel.script.gating import sources
+from tessel.usercode.gating import sources
 
 
 def users_line(frame: FrameType | None, stop: str = "\0") -> str:

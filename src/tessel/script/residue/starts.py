@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
-from tessel.script.link import Link
+from tessel.client.link import Link
+from tessel.protocol.script import Redo, Report, Retired
 from tessel.script.residue.objects import Named, Names
 from tessel.values import residue
 from tessel.values.residue import Keys, Settings, Start
-from tessel.wire.script import Redo, Report, Retired
 
 
 def _translated(start: Start, names: Names) -> Start:

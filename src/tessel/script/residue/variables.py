@@ -11,16 +11,16 @@ from collections.abc import Iterable, Set
 from typing import Any
 
 from tessel.ambient import state, variables
+from tessel.client.link import Link
+from tessel.client.threads import is_own_thread
 from tessel.intercept import variables as touches
 from tessel.intercept.variables import COMPILED, PYTHONS
-from tessel.script.files import hooks as file_hooks
-from tessel.script.gating import sources
-from tessel.script.link import Link
+from tessel.paths import hooks as file_hooks
 from tessel.script.printing.output import Output
 from tessel.script.residue.environment import differing
 from tessel.script.residue.judge import Judge
 from tessel.script.residue.lines import users_line
-from tessel.script.threads import is_own_thread
+from tessel.usercode.gating import sources
 from tessel.values import hooks
 from tessel.values.residue import Settings, Touches
 

@@ -11,8 +11,8 @@ from typing import Any
 from tessel.ambient import compiled, data, patches
 from tessel.ambient.generators import GENERATORS, watchers
 from tessel.script.ambient.installed import early
-from tessel.script.gating import loader, sources
-from tessel.script.gating.notices import changed_table
+from tessel.usercode.gating import loader, sources
+from tessel.usercode.gating.notices import changed_table
 
 
 def catch_up(script: ast.Module, next_line: int) -> None:

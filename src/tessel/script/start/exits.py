@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from tessel.script.session import Session
 
 _real_exit, _real_abort = os._exit, os.abort
-_BUSY_MODULES = "tessel.script.session", "tessel.script.link", "tessel.script.calls"
+_BUSY_MODULES = "tessel.script.session", "tessel.client.link", "tessel.script.calls"
 
 
 class _Ending:
@@ -65,7 +65,7 @@ def watch(session: "Session") -> None:
 
 def _finish(session: "Session", status: int) -> None:
     """Return only if the process may end as the script has asked."""
-    from tessel.script.link import JobStopped
+    from tessel.client.link import JobStopped
 
     wanted = SystemExit(status)
     if _is_in_mid_step():

@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
-from tessel.script.files import hooks, transaction
-from tessel.script.files.merge import open_paths
+from tessel.paths import hooks, transaction
+from tessel.paths.merge import open_paths
 from tessel.values.finalizers import flush_open_files
 
 _MARK = 2**62  # After every call's.

@@ -10,9 +10,9 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+from tessel.client.options import RunOptions
 from tessel.script import engine
 from tessel.script.start import runner, startup
-from tessel.script.start.options import RunOptions
 from tessel.values.finalizers import flush_open_files
 from tessel.values.modules import is_user_file
 
@@ -60,8 +60,8 @@ def begin_hosted() -> None:
         return
     if not ((options := _options()).job or options.script.name):
         return
-    from tessel.script.files import transaction
-    from tessel.script.link import JobStopped
+    from tessel.client.link import JobStopped
+    from tessel.paths import transaction
     from tessel.script.start import naming
     from tessel.undo.earlier import converting
 
@@ -105,9 +105,9 @@ def gate_notebook() -> None:
     """Rewrite the code that IPython runs from now on, and the modules that it imports."""
     if shell := ipython():
         from tessel.script.ambient.installed import watching
-        from tessel.script.gating import loader
-        from tessel.script.gating.cells import gate_compiler
         from tessel.script.start import before_import
+        from tessel.usercode.gating import loader
+        from tessel.usercode.gating.cells import gate_compiler
 
         before_import.catch_up_with_cells(shell.user_global_ns)
         watching.watch_settings()

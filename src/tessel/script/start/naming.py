@@ -1,4 +1,4 @@
-"""The script's part in finding its job; see `tessel.wire.job_names`."""
+"""The script's part in finding its job; see `tessel.protocol.job_names`."""
 
 import os
 import shlex
@@ -7,12 +7,12 @@ from fnmatch import fnmatchcase
 from functools import partial
 from pathlib import Path
 
+from tessel.client.options import RunOptions
 from tessel.launch import embedded
-from tessel.script.start.options import RunOptions
-from tessel.wire import job_names
-from tessel.wire.job_names import Folder, Wanted
-from tessel.wire.renames import identity_of
-from tessel.wire.wording import as_text
+from tessel.protocol import job_names
+from tessel.protocol.job_names import Folder, Wanted
+from tessel.protocol.wording import as_text
+from tessel.system.renames import identity_of
 
 _TITLE_START = 1000  # What is kept of a title that is too long.
 
@@ -66,8 +66,8 @@ def _title(options: RunOptions) -> str:
     if len(title) > _TITLE_START:  # As for `study.py data/*.nc`. Others are spared the imports.
         import hashlib
 
-        from tessel.wire.accounts import user_name
-        from tessel.wire.heads import MAX_NAME_CHARACTERS
+        from tessel.net.accounts import user_name
+        from tessel.protocol.heads import MAX_NAME_CHARACTERS
 
         if len(title) + job_names.TAG_CHARACTERS + len(user_name()) > MAX_NAME_CHARACTERS:
             digest = hashlib.sha256(os.fsencode(title)).hexdigest()[:32]
@@ -99,10 +99,10 @@ def _folder_in_records(cluster: Path, here: Folder) -> Folder | None:
     import asyncio
     from concurrent.futures import ThreadPoolExecutor
 
+    from tessel.protocol import volumes
     from tessel.records.checked import CheckedStore
     from tessel.records.jobs import Jobs
     from tessel.records.sqlite import SqliteStore
-    from tessel.wire import volumes
 
     async def read(file: Path) -> list[bytes]:
         store = SqliteStore(file)

@@ -13,9 +13,9 @@ from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
-from tessel.script.files import hooks
-from tessel.script.gating import sources
-from tessel.script.link import JobStopped, Link
+from tessel.client.link import JobStopped, Link
+from tessel.paths import hooks
+from tessel.usercode.gating import sources
 from tessel.values.modules import is_tessel_file
 
 if TYPE_CHECKING:

@@ -13,9 +13,9 @@ from contextlib import suppress
 from typing import NoReturn
 
 import tessel
+from tessel.client.options import RunOptions
 from tessel.script import engine
 from tessel.script.start import startup
-from tessel.script.start.options import RunOptions
 
 _OWN_FOLDER = os.path.dirname(tessel.__file__) + os.sep
 _PRELOADED = "TESSEL_PRELOADED"
@@ -41,7 +41,7 @@ def run(options: RunOptions) -> NoReturn:
     start(options)
 
     def execute() -> None:
-        from tessel.script.gating import loader
+        from tessel.usercode.gating import loader
 
         tree = loader.parse(file, data)
         if is_inline:
@@ -65,16 +65,16 @@ def _preload_view() -> None:
 
 
 def start(options: RunOptions) -> None:
-    from tessel.wire.cluster import ClusterError
+    from tessel.system.errors import ClusterError
 
     try:
         options = startup.with_choice(options)
         if options.check:
-            from tessel.script.checking.check import Checker
+            from tessel.check.check import Checker
 
             engine.current = Checker(options)
         elif options.sequential:
-            from tessel.script.checking.sequential import Sequential
+            from tessel.check.sequential import Sequential
 
             engine.current = Sequential(options)
         else:
@@ -134,7 +134,7 @@ def report(error: BaseException | None) -> int | str | None:
 
 
 def _is_job_stopped(error: BaseException) -> bool:
-    link = sys.modules.get("tessel.script.link")
+    link = sys.modules.get("tessel.client.link")
     return link is not None and isinstance(error, link.JobStopped)
 
 

@@ -5,8 +5,8 @@ import sys
 import time
 from typing import TYPE_CHECKING
 
+from tessel.client.options import RunOptions
 from tessel.script.start import second_go
-from tessel.script.start.options import RunOptions
 
 if TYPE_CHECKING:
     from tessel.script.session import Session
@@ -46,7 +46,7 @@ def start_session(options: RunOptions) -> "Session":
         with observer.paused():  # A notebook is observed already.
             embedded = naming.start_embedded(job)
     else:
-        from tessel.wire.cluster import Cluster
+        from tessel.net.cluster import Cluster
 
         options = options._replace(cluster=options.cluster.absolute())
         Cluster(options.cluster).settings()  # type: ignore[arg-type]
@@ -87,7 +87,7 @@ def with_choice(options: RunOptions) -> RunOptions:
     """Add what TESSEL_RESUME says, unless a flag says how to resume."""
     from pathlib import Path
 
-    from tessel.wire.cluster import ClusterError
+    from tessel.system.errors import ClusterError
 
     if second_go.is_running():
         return options._replace(keep=True)

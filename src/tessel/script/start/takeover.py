@@ -31,8 +31,8 @@ def take_over_if_script() -> None:
         startup.fix_hash_seed()
     runner.start(startup.options_from_environment(file, sys.argv[1:]))
 
-    from tessel.script.gating import loader
     from tessel.script.start import before_import, hosted
+    from tessel.usercode.gating import loader
 
     _name_earlier_lines(plain, file, line)
     tree = loader.parse(file, data)
@@ -74,8 +74,8 @@ def take_over_if_script() -> None:
 
 def _name_earlier_lines(tree: ast.Module, file: str, line: int) -> None:
     """The job begins at the import, so a resume can undo nothing that came before."""
-    from tessel.script.files import transaction
-    from tessel.script.link import print_notice
+    from tessel.client.link import print_notice
+    from tessel.paths import transaction
 
     earlier = [
         statement.lineno
@@ -129,7 +129,7 @@ def _has_only_imported(tree: ast.Module, line: int) -> bool:
 
 def _rest(body: list[ast.stmt], line: int, import_line: int) -> list[ast.stmt] | None:
     """Return the statements from `line` on, unless it is in the middle of one that has begun."""
-    from tessel.script.gating.sources import first_line
+    from tessel.usercode.gating.sources import first_line
 
     for index, statement in enumerate(body):
         lines = range(first_line(statement), (statement.end_lineno or 0) + 1)

@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 from tessel.launch.embedded import home
-from tessel.wire.cluster import ClusterError
+from tessel.system.errors import ClusterError
 
 PYTHONS = ("3.11", "3.12", "3.13", "3.14")
 NUMPYS = ("2.4", "2.5")

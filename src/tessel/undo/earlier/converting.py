@@ -12,6 +12,7 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
+from tessel.system.removal import remove
 from tessel.undo import asides, files, machines, opening
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.earlier import journals
@@ -19,7 +20,6 @@ from tessel.undo.earlier.doubts import Doubts
 from tessel.undo.earlier.journals import ABSENT, Flag, Journal
 from tessel.undo.jobs import Job, LoggedRun
 from tessel.undo.records import Kind, Record
-from tessel.wire.removal import remove
 
 _AS_THEY_ARE = "go on from the files as they are now with --keep"
 _EXIT_NS = 10**9  # How long after its seal a run may have closed its files.

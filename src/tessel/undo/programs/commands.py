@@ -12,8 +12,8 @@ from typing import Any, NamedTuple
 
 import xxhash
 
+from tessel.protocol.variables import ignored_variables
 from tessel.undo import files
-from tessel.wire.variables import ignored_variables
 
 INHERITED = -1
 _VARIABLE = re.compile(rb"\b[A-Z][A-Z0-9_]{2,}\b")

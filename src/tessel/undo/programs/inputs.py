@@ -5,9 +5,9 @@ import select
 import stat
 from typing import NamedTuple
 
+from tessel.trees.census import Queue
 from tessel.undo import files
 from tessel.undo.programs.streams import is_null
-from tessel.values.census import Queue
 
 EMPTY, TYPED, UNKNOWN = "empty", "typed", "unknown"
 _ACCESS = 0x1

@@ -4,9 +4,9 @@ from stat import S_IRUSR, S_ISDIR, S_ISLNK, S_ISREG
 
 from tessel.store.parts import checksum
 from tessel.store.recipes import BLOCK_BYTES, Recipe
-from tessel.values import tree
-from tessel.values.census import Census, Changes, differs
-from tessel.values.tree import Buffer, Packed
+from tessel.trees import tree
+from tessel.trees.census import Census, Changes, differs
+from tessel.trees.tree import Buffer, Packed
 from tessel.worker.files.dating import Dated
 from tessel.worker.files.stamps import Stamper
 

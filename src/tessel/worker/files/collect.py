@@ -5,13 +5,14 @@ from contextlib import suppress
 from stat import S_IRUSR, S_IRWXU, S_ISDIR, S_ISLNK, S_ISREG
 from typing import Any
 
+from tessel.protocol.peeks import FOLLOWED
+from tessel.protocol.work import LARGE_BYTES, Call
 from tessel.store.parts import checksum, checksum_all
 from tessel.store.recipes import BLOCK_BYTES
-from tessel.values import handles, tree
-from tessel.values.census import Changes
-from tessel.values.tree import DIRECTORY, PERMISSIONS_SHIFT, READ, REPLACES, WRITE, Packed, Tree
-from tessel.wire.peeks import FOLLOWED
-from tessel.wire.work import LARGE_BYTES, Call
+from tessel.trees import tree
+from tessel.trees.census import Changes
+from tessel.trees.tree import DIRECTORY, PERMISSIONS_SHIFT, READ, REPLACES, WRITE, Packed, Tree
+from tessel.values import handles
 from tessel.worker import rooting
 from tessel.worker.files import inodes, linking, mentions, order, patching
 from tessel.worker.files.catalog import Catalog

@@ -13,7 +13,7 @@ from functools import cache
 from typing import NamedTuple
 
 from tessel.ambient import variables
-from tessel.values import clocks
+from tessel.system import clocks
 from tessel.worker.files.view import View
 
 #: The version with which a file was written, and minus the number of its files that came later.

@@ -8,8 +8,8 @@ from contextlib import suppress
 from stat import S_ISDIR, S_ISLNK, S_ISREG
 from typing import NamedTuple
 
-from tessel.values import tree
-from tessel.values.sights import Shape
+from tessel.trees import tree
+from tessel.trees.sights import Shape
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.stamps import given_owner
 from tessel.worker.files.table import (

@@ -7,12 +7,13 @@ import os
 import time
 from stat import S_IFREG
 
-from tessel.values import locks, sights, tree
-from tessel.values.sights import FOLDER, MISSING, Shape, Sight
-from tessel.values.tree import Packed, Tree
+from tessel.protocol.tags import to_carry
+from tessel.protocol.work import Body, Call
+from tessel.trees import sights, tree
+from tessel.trees.sights import FOLDER, MISSING, Shape, Sight
+from tessel.trees.tree import Packed, Tree
+from tessel.values import locks
 from tessel.values.uses import Deed, Read, Uses
-from tessel.wire.tags import to_carry
-from tessel.wire.work import Body, Call
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.stand_ins import OldFiles
 from tessel.worker.files.table import EXPIRING

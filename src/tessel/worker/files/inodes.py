@@ -1,12 +1,12 @@
-"""What a call has done to files that may have other names; see `tessel.script.files.twins`."""
+"""What a call has done to files that may have other names; see `tessel.paths.twins`."""
 
 import os
 from collections import defaultdict
 from collections.abc import Iterable
 from stat import S_ISREG
 
-from tessel.values import tree
-from tessel.values.census import Changes
+from tessel.trees import tree
+from tessel.trees.census import Changes
 from tessel.values.times import squeeze
 from tessel.values.uses import key_of, name_of
 from tessel.worker.files.layout import Use

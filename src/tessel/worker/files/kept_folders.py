@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from stat import S_IFDIR, S_IRWXU, S_ISSOCK
 
-from tessel.values.sights import FOLDER
+from tessel.trees.sights import FOLDER
 from tessel.values.uses import Read
 from tessel.worker.files import exempt
 from tessel.worker.files.footprint import Change, Kind

@@ -1,6 +1,6 @@
 """Putting a call's declared files in place.
 
-A call's description (see `tessel.script.files.describe`) says, for each path argument, which of the
+A call's description (see `tessel.paths.describe`) says, for each path argument, which of the
 call's inputs go where. They are written into the worker's `Mirror`, or moved there from its
 `Shelf`, or linked there from the store.
 """
@@ -15,10 +15,10 @@ from stat import S_IFREG, S_IWUSR
 from typing import Any
 
 from tessel.ambient import workdir
-from tessel.values import origin, times, tree
-from tessel.values.census import Census
-from tessel.values.errors import TaskMisuse
-from tessel.values.tree import (
+from tessel.protocol.work import OLD_SIZES_FOUND, REPLACING_DIGITS, TIMES_FOUND, Call
+from tessel.trees import tree
+from tessel.trees.census import Census
+from tessel.trees.tree import (
     DIRECTORY,
     FRESH,
     LINKED,
@@ -30,7 +30,8 @@ from tessel.values.tree import (
     WRITE,
     Tree,
 )
-from tessel.wire.work import OLD_SIZES_FOUND, REPLACING_DIGITS, TIMES_FOUND, Call
+from tessel.values import origin, times
+from tessel.values.errors import TaskMisuse
 from tessel.worker.files import linking
 from tessel.worker.files.catalog import Catalog
 from tessel.worker.files.dating import Dated, Dating, Origin, Undated

@@ -9,7 +9,7 @@ from contextlib import suppress
 from stat import S_IFREG, S_IRUSR
 
 from tessel.store import bare
-from tessel.values.tree import Item, Tree
+from tessel.trees.tree import Item, Tree
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.storage import Inputs
 

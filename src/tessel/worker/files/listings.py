@@ -4,7 +4,7 @@ import os
 import sys
 from typing import Any
 
-from tessel.values.wildcards import pattern_at
+from tessel.trees.wildcards import pattern_at
 
 
 class Listings:

@@ -7,8 +7,8 @@ from contextlib import suppress
 
 import numpy as np
 
-from tessel.values.tree import Buffer
-from tessel.wire.work import SCRATCH_MARK
+from tessel.protocol.work import SCRATCH_MARK
+from tessel.trees.tree import Buffer
 
 SCRATCH = SCRATCH_MARK.decode()
 

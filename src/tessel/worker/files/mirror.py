@@ -7,7 +7,7 @@ import os
 from contextlib import suppress
 from stat import S_IMODE, S_IRWXU, S_ISDIR, S_ISGID
 
-from tessel.values import sights, tree
+from tessel.trees import sights, tree
 from tessel.worker.files.exempt import with_parents
 
 _MAX_SPARE = 256

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from stat import S_ISREG
 
-from tessel.values import tree
+from tessel.trees import tree
 
 _MAX_FILES = 256  # Each takes a descriptor. Those that look like logs come first.
 _LOG = re.compile(r"log|\.(out|err|txt|csv|jsonl?)$")

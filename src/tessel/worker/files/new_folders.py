@@ -1,4 +1,4 @@
-"""The folders above a call's outputs that the disk lacks; see `wire.work.FOLDERS`.
+"""The folders above a call's outputs that the disk lacks; see `protocol.work.FOLDERS`.
 
 One is taken to be there if an earlier call has an output in it. That call may not have made it, and
 any may have made one that it did not declare. So each such belief is a read, which is checked.
@@ -9,9 +9,9 @@ That holds back the call's results, so it is spared one that only made sure of t
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import PurePath
 
-from tessel.values.sights import FOLDER, MISSING
+from tessel.protocol.work import FOLDERS_FOUND
+from tessel.trees.sights import FOLDER, MISSING
 from tessel.values.uses import Read, name_of
-from tessel.wire.work import FOLDERS_FOUND
 from tessel.worker.files.table import Table
 
 HAS_BELIEFS = 1 << 26  #: In the table's state.

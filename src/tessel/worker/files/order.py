@@ -4,10 +4,10 @@ import marshal
 from functools import cached_property
 from typing import NamedTuple
 
+from tessel.protocol.work import Call
 from tessel.values.report import read_report
 from tessel.values.times import squeeze, unsqueeze
 from tessel.values.uses import Uses
-from tessel.wire.work import Call
 from tessel.worker.files.dating import Dating
 from tessel.worker.files.stamps import NOW, Stamper, When
 from tessel.worker.files.view import View

@@ -8,8 +8,8 @@ from itertools import chain, groupby
 from tessel.store import recipes
 from tessel.store.parts import checksum, checksum_all
 from tessel.store.recipes import BLOCK_BYTES, Block, Recipe
-from tessel.values import tree
-from tessel.values.tree import Buffer
+from tessel.trees import tree
+from tessel.trees.tree import Buffer
 from tessel.worker.files.catalog import Catalog, Stock, starts
 from tessel.worker.storage import Outputs
 

@@ -21,12 +21,13 @@ from types import FrameType
 
 from xxhash import xxh3_64_intdigest
 
-from tessel.values import origin, sights
+from tessel.protocol.work import Body, Call
+from tessel.trees import sights
+from tessel.trees.sights import Shape, Sight
+from tessel.values import origin
 from tessel.values.modules import is_user_file, library_folders
-from tessel.values.sights import Shape, Sight
 from tessel.values.software import installed_folders
 from tessel.values.uses import Keeping, Read, Reading, Uses, encode, name_of
-from tessel.wire.work import Body, Call
 from tessel.worker.files import purposes
 from tessel.worker.storage import Inputs
 

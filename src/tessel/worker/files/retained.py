@@ -11,8 +11,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from tessel.values import caches, sights
-from tessel.values.wildcards import matching
+from tessel.trees import sights
+from tessel.trees.wildcards import matching
+from tessel.values import caches
 from tessel.worker.files.footprint import How, Read
 from tessel.worker.files.listings import Listings
 

@@ -7,11 +7,12 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from tessel.ambient.installed.replayer import GoneTooFar
-from tessel.values import errors, tree
+from tessel.protocol.work import Call
+from tessel.trees import tree
+from tessel.trees.sights import MISSING, UNSTEADY
+from tessel.values import errors
 from tessel.values.codec import Encoding
-from tessel.values.sights import MISSING, UNSTEADY
 from tessel.values.uses import Read, name_of
-from tessel.wire.work import Call
 from tessel.worker import rooting
 from tessel.worker.files import footprint, inodes, mentions, stand_ins, untraced
 from tessel.worker.files.collect import Collector, Notes

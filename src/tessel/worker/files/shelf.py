@@ -4,8 +4,8 @@ import itertools
 import os
 from collections import Counter
 
-from tessel.values import tree
-from tessel.wire.work import Call
+from tessel.protocol.work import Call
+from tessel.trees import tree
 from tessel.worker.files.catalog import Catalog
 
 _CACHE_BYTES, _CACHE_TREES = 256 * 2**20, 64

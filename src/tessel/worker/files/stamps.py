@@ -9,9 +9,9 @@ import time
 from collections.abc import Iterator
 from stat import S_ISDIR, S_ISREG
 
-from tessel.values import tree
-from tessel.values.census import Changes
-from tessel.values.tree import FRESH, Item, Stamp, Stamps
+from tessel.trees import tree
+from tessel.trees.census import Changes
+from tessel.trees.tree import FRESH, Item, Stamp, Stamps
 
 _TICK_NS = 3 * 10**9  # More than the coarsest file system's.
 

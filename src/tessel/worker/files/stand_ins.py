@@ -3,8 +3,8 @@
 from collections.abc import Container, Iterable, Iterator, Mapping
 from stat import S_IFREG, S_ISREG
 
-from tessel.values.sights import MISSING, UNSTEADY, Shape, Sight, in_tree
-from tessel.values.tree import Tree
+from tessel.trees.sights import MISSING, UNSTEADY, Shape, Sight, in_tree
+from tessel.trees.tree import Tree
 from tessel.values.uses import Old, Read, name_of
 from tessel.worker.files.table import CLEARED, OCCUPIED, REOPENED, STOOD_IN, WANTED, Entry
 from tessel.worker.files.view import View

@@ -11,12 +11,13 @@ from stat import S_ISDIR
 from types import FrameType
 from typing import Any
 
-from tessel.values import hooks, sights, tree, untracked
-from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
-from tessel.values.tree import Packed, Tree
+from tessel.protocol import work
+from tessel.trees import sights, tree
+from tessel.trees.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
+from tessel.trees.tree import Packed, Tree
+from tessel.trees.wildcards import matching
+from tessel.values import hooks, untracked
 from tessel.values.uses import Deed, Read, Uses, name_of, packed_folder
-from tessel.values.wildcards import matching
-from tessel.wire import work
 from tessel.worker.files import footprint, purposes
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.footprint import Change, Footprint, How, Kind

@@ -8,7 +8,7 @@ import os
 from contextlib import suppress
 from stat import S_ISLNK
 
-from tessel.values.sights import FOLDER
+from tessel.trees.sights import FOLDER
 from tessel.values.uses import Read
 from tessel.worker.files.layout import FileFault
 from tessel.worker.files.table import Found, Table

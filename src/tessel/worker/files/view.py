@@ -8,8 +8,9 @@ from collections.abc import Collection
 from contextlib import suppress
 from stat import S_ISDIR
 
-from tessel.values import origin, tree
-from tessel.values.tree import Tree
+from tessel.trees import tree
+from tessel.trees.tree import Tree
+from tessel.values import origin
 from tessel.worker.files import exempt
 from tessel.worker.files.canary import Canary
 from tessel.worker.files.exempt import with_parents

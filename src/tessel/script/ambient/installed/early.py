@@ -17,7 +17,7 @@ from tessel.ambient.installed import packages, ways
 from tessel.ambient.installed.steps import CALL, SEEDS
 from tessel.ambient.installed.surveys import Survey
 from tessel.script.ambient.installed import history, watching
-from tessel.script.gating.library_calls import Places, chain
+from tessel.usercode.gating.library_calls import Places, chain
 from tessel.values.errors import CannotTravel
 
 _LITERAL = (

@@ -11,9 +11,9 @@ from tessel.ambient import patches, state
 from tessel.ambient.installed import outside, packages, places, settings, steps, surveys, wholeness
 from tessel.script.ambient.installed import draws, history, subclasses
 from tessel.script.ambient.installed.objects import Doubt, Trial, doubt_about
-from tessel.script.sites import Site
 from tessel.script.submit import Submit, Submitted
 from tessel.script.tasks import Task
+from tessel.usercode.sites import Site
 from tessel.values import definitions, hooks
 from tessel.values.encoder import Encoder
 from tessel.values.patches import replaced

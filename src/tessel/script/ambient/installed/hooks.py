@@ -16,7 +16,7 @@ from tessel.ambient.installed import _around, packages, settings, ways
 from tessel.ambient.installed.steps import ENTER, SEEDS
 from tessel.script.ambient.installed import draws, history, watching
 from tessel.script.ambient.installed.watching import Call, Callee, Origin, Watch
-from tessel.script.gating import _hooks
+from tessel.usercode.gating import _hooks
 from tessel.values.errors import CannotTravel
 
 _METHODS = types.MethodType, types.BuiltinMethodType

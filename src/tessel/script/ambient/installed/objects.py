@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient.installed import packages, surveys, wholeness
-from tessel.script.gating import loader, sources
+from tessel.usercode.gating import loader, sources
 from tessel.values import codec, compare, finalizers, reducers, tensors, wrapped
 from tessel.values.errors import CannotTravel
 

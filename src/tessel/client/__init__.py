@@ -1,0 +1,1 @@
+"""What all parts of the script's process share: its line to the master, futures and options."""

@@ -1,0 +1,1 @@
+"""CPython's internals: objects' layouts, frames and bytecode."""

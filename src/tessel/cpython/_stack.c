@@ -1,0 +1,38 @@
+/* The context managers that a frame is inside.
+ *
+ * Only the frame's value stack has them, and Python has no public way to read that.
+ */
+#define Py_BUILD_CORE_MODULE
+#include <Python.h>
+
+#include <internal/pycore_frame.h>
+#if PY_VERSION_HEX >= 0x030E0000
+#include <internal/pycore_interpframe.h>
+#endif
+
+static PyObject *exit_at(PyObject *module, PyObject *args) {
+    PyFrameObject *frame;
+    int depth;
+    if (!PyArg_ParseTuple(args, "O!i", &PyFrame_Type, &frame, &depth)) {
+        return NULL;
+    }
+    PyCodeObject *code = PyFrame_GetCode(frame);
+    int top = code->co_nlocalsplus + depth - 1;
+    Py_DECREF(code);
+#if PY_VERSION_HEX >= 0x030E0000
+    _PyStackRef *slots = frame->f_frame->localsplus;
+    PyObject *function = PyStackRef_AsPyObjectBorrow(slots[top - 1]);
+    return PyStackRef_IsNull(slots[top])
+               ? Py_NewRef(function)
+               : PyMethod_New(function, PyStackRef_AsPyObjectBorrow(slots[top]));
+#else
+    return Py_NewRef(frame->f_frame->localsplus[top]);
+#endif
+}
+
+static PyMethodDef functions[] = {{"exit_at", exit_at, METH_VARARGS}, {NULL}};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.cpython._stack", NULL, -1,
+                                 functions};
+
+PyMODINIT_FUNC PyInit__stack(void) { return PyModule_Create(&definition); }

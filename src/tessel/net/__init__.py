@@ -1,0 +1,1 @@
+"""Authenticated connections, a cluster's directory, and the heads' client."""

@@ -1,0 +1,96 @@
+"""Ways into a written object that a trap cannot guard. A call that has one waits for its task.
+
+An iterator, a dict view, a bound method, a record or a memory view points straight into its
+container, and an object into its `__dict__`; see `objects.renaming.pointers`. Anyone may have kept
+an array's address; see `objects.renaming.addresses`. All are looked for as an object is trapped.
+"""
+
+import contextlib
+import sys
+from collections.abc import Container, Mapping
+from typing import Any
+
+import numpy as np
+
+from tessel.ambient.compiled import LIBRARIES
+from tessel.ambient.installed.wholeness import is_opaque
+from tessel.cpython import _births, native
+from tessel.objects.renaming import addresses, pointers
+from tessel.objects.renaming.census import census, owner_of
+from tessel.objects.renaming.memory import Block, is_array
+from tessel.usercode.sites import Site
+from tessel.values import hooks
+from tessel.values.garbage import TRIALS, confirmed
+from tessel.values.members import has_lent_its_dict
+
+_BUFFER_REFERENCES = 3  # The array's, and two while they are being counted.
+
+
+def has_escapes(site: Site, members: list[object], blocks: Mapping[int, Block]) -> bool:
+    """`blocks` has the memory that is being written already, by the id of its owner."""
+    pointers.thaw()
+    if site.has_escapes or any(map(_is_over_a_file, members)):
+        return True
+    if confirmed(lambda: any(_is_lent(item, blocks) for item in members)):
+        return _note_loan(site)
+    arrays = list(filter(is_array, members))
+    if LIBRARIES and any(hooks.is_within_reach(_plain(array)) for array in arrays):
+        return True
+    site.has_escapes = confirmed(lambda: _has_pointers(members, arrays))
+    if site.has_escapes or not confirmed(lambda: addresses.are_kept(arrays, members, blocks)):
+        return site.has_escapes
+    site.advise_if_repeated(
+        f"calls of {site.name} wait, since compiled code may keep the address of an array that"
+        " they write. Give that code a copy."
+    )
+    return _note_loan(site)
+
+
+def _note_loan(site: Site) -> bool:
+    site.times_lent += 1
+    site.has_escapes = site.times_lent >= TRIALS
+    return True
+
+
+def _plain(array: Any) -> np.ndarray:
+    """Return a view that no trap guards."""
+    return np.ndarray.view(array, np.ndarray)
+
+
+def _has_pointers(members: list[object], arrays: list[Any]) -> bool:
+    owners = {id(owner): owner for owner in map(owner_of, arrays)}
+    views = [view for owner in owners.values() for view in census().peek_views(owner)]
+    if pointers.point_into([*members, *views, *filter(is_array, owners.values())]):
+        return True
+    found = _births.living_apart() if arrays else ()
+    return any(id(owner_of(base)) in owners for pointer in found for base in _bases(pointer))
+
+
+def _bases(pointer: Any) -> list[Any]:
+    """Return the arrays behind one of NumPy's own iterators or records."""
+    if type(pointer) is np.broadcast:
+        return [iterator.base for iterator in pointer.iters]
+    with contextlib.suppress(ValueError):  # It is closed.
+        return [*pointer.operands] if type(pointer) is np.nditer else [pointer.base]
+    return []
+
+
+def _is_lent(member: object, blocks: Container[int]) -> bool:
+    """Say whether the script also has an object's `__dict__`, or an array's buffer, by itself."""
+    if type(member) not in native.real_types and has_lent_its_dict(member):
+        return True
+    if not is_array(member):
+        return False
+    owner = [owner_of(member)]
+    if is_array(owner[0]) or id(owner[0]) in blocks:
+        return False
+    # A library's object may share its memory with others, as a tensor does.
+    return sys.getrefcount(owner[0]) > _BUFFER_REFERENCES or is_opaque(type(owner[0]))
+
+
+def _is_over_a_file(member: object) -> bool:
+    while is_array(member):
+        if issubclass(native.real_type(member), np.memmap):
+            return True
+        member = native.array_base(member)
+    return False

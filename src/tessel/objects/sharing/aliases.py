@@ -1,0 +1,514 @@
+"""Outputs that share an object with an argument, as when a task returns its own parameter.
+
+This is the script's part of `objects.sharing.copies`: it logs each call and sync, and what becomes
+of the script's own objects. A sync also heals: where a version holds a copy of an object that the
+script has, the script's own is put in its place, and the two are one again.
+
+An object is sampled at each call that gets it, at each call that gets a version which may hold a
+copy of it (see `objects.sharing.suspects`), and when it goes. So no copy is used without a look at
+the script's own, and a change counts even if it is later undone.
+"""
+
+import bisect
+import contextlib
+import functools
+import gc
+import math
+import time
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from typing import Any
+
+import numpy as np
+
+from tessel.client.future import Future
+from tessel.client.link import Link
+from tessel.cpython import native
+from tessel.objects.containers import is_users_class
+from tessel.objects.renaming import pointers
+from tessel.objects.renaming.objects import Objects
+from tessel.objects.sharing import twins
+from tessel.objects.sharing.copies import (
+    CALL,
+    COMPARE,
+    DROP,
+    EXPOSE,
+    OVERWRITE,
+    SWEPT,
+    SYNC,
+    WAKE,
+    Copies,
+)
+from tessel.objects.sharing.defaults import Defaults
+from tessel.objects.sharing.kept import TICK, Keeper, Kept
+from tessel.objects.sharing.suspects import NO_GROUPS, Groups, Suspects
+from tessel.script.printing.output import Output
+from tessel.usercode.sites import Sites, has_finalizer
+from tessel.values import codec, gaps, hooks, literals
+from tessel.values._walker import is_flat
+from tessel.values.by_class import ByClass
+from tessel.values.encoder import Encoder
+from tessel.values.errors import TaskMisuse
+from tessel.values.members import WITHOUT_IDENTITY, decoded_identities, numbered
+from tessel.values.outlines import Allowance
+from tessel.values.reducers import own_dict
+from tessel.values.report import Review, View
+from tessel.values.windows import through
+
+#: The share of the script's time for sweeps that clear suspects: of a few, and of many.
+_SHARE_FOR_FEW, _SHARE_FOR_MANY, _FEW = 0.02, 0.1, 256
+_LONG_LOG = 512
+_NO_TOKENS: dict[int, int] = {}
+_NO_OBJECTS: set[Kept] = set()
+
+
+@ByClass
+def _can_be_lent(cls: type) -> bool:
+    return cls is not Future and not issubclass(cls, WITHOUT_IDENTITY)
+
+
+_is_users = ByClass(is_users_class)
+
+
+def _has_noticed_end(item: object) -> bool:
+    """Say whether the script could tell that an object is kept for longer."""
+    references = weakref.getweakrefs(item)
+    callbacks = (
+        each.__callback__ if issubclass(type(each), weakref.ref) else None for each in references
+    )
+    homes = {str(getattr(callback, "__module__", "")).partition(".")[0] for callback in callbacks}
+    return has_finalizer[type(item)] or bool(homes - {__name__.partition(".")[0]})
+
+
+def _carried(encoder: Encoder) -> Iterable[tuple[int, Any]]:
+    """Return a call's objects by number, with those that something was put in place of."""
+    objects = numbered(encoder)
+    for _, value in encoder.sealed:
+        number = encoder.numbers.get(id(value))
+        if number is not None and hooks.is_pending(value):
+            objects[number] = value
+    return objects.items()
+
+
+class Aliases:
+    def __init__(
+        self, link: Link, sites: Sites, objects: Objects, output: Output, lock: Any
+    ) -> None:
+        self._link, self._sites, self._objects, self._output = link, sites, objects, output
+        self._copies = Copies(self._tells_twins_apart)
+        self._log, self._newest = self._copies.log.add, self._copies.log.newest
+        self._keeper = Keeper(objects, self._log)
+        self.defaults = Defaults(link, sites, lock, self.filling)
+        self._suspects, self._for_sweeps = Suspects(), Allowance(_SHARE_FOR_FEW)
+        #: By site, for calls in a loop: the numbers of a call's objects, and what `_lend` gave.
+        self._last_lent: dict[int, tuple[dict[int, int], dict[int, int], set[Kept]] | None] = {}
+        self._ticket = 0  # Of the last call.
+        self._last_given: tuple[list[int], dict[int, int]] = [], _NO_TOKENS
+        #: The versions that calls have read, and have written. No other can hold an unmarked copy.
+        self._read: set[int] = set()
+        self._written: set[int] = set()
+        self.literals: dict[int, dict[bytes, Any]] = {}  #: By result; see `values.literals.among`.
+        self._time = 0.0
+        self._last_synced = 0
+        self._heals = False
+        #: The last call that read an object whose end the script could notice, until it is let go.
+        self.mortal_ticket = 0
+        #: The script's objects of which it has a second copy too.
+        self._doubled: set[Kept] = set()
+        self._for_prints = Allowance(_SHARE_FOR_MANY)
+        self.tellers: list[int] = []  #: Tickets of calls that could tell twins apart, if given any.
+        link.on_dropped.append(self._note_dropped)
+        objects.aliases = self
+        hooks.let_go, hooks.kept_references = self.sweep, self._keeper.references_to
+        hooks.is_pending = lambda item: type(item) is Future or type(item) in native.real_types
+
+    def take_reports(self, settled: int, reviews: dict[int, list[Review]]) -> None:
+        """It is called on the link's thread."""
+        with self._copies.lock:
+            self._copies.reviews |= reviews
+            self._copies.advance(settled)
+
+    def sound_until(self, settled: int) -> float:
+        """Return when a stale copy was first used, by what is logged and has been reported."""
+        with self._copies.lock:
+            if self._copies.has_shared:
+                self._copies.advance(settled)
+            return self._copies.sound_until
+
+    def has_copies(self, version: int) -> bool:
+        return self._copies.has_shared and self._copies.has_copies(version)
+
+    def before_print(self) -> None:
+        """Raise if the script has changed one of two copies that it has, or has read a gap."""
+        gaps.raise_for_reads()
+        if self._doubled and self._for_prints.is_left() and self._time % 1 < 0.5:
+            began = time.perf_counter()
+            untrapped = self._doubled - self._keeper.trapped
+            self._doubled.difference_update(self._keeper.inspect([untrapped], self._now()))
+            self._for_prints.spend(began)
+            self.after_sync()
+
+    #: Told of each call that brings any.
+    on_objects: Callable[[int, Encoder], None] = staticmethod(lambda ticket, encoder: None)
+
+    def note_call(
+        self, ticket: int, site: int, inputs: list[int], writes: Sequence[Any], first: int,
+        encoder: Encoder, checksums: dict[int, int],
+    ) -> None:  # fmt: skip
+        """See `tessel.values.calls.Note`."""
+        keeper, suspects, self._ticket = self._keeper, self._suspects, ticket
+        written, groups, tokens, lent = encoder.written_objects, NO_GROUPS, _NO_TOKENS, _NO_OBJECTS
+        if encoder.objects:
+            self.defaults.note_call(ticket, site, encoder)
+        if writes:
+            keeper.last_writer = ticket
+            if len(writes) == 1:
+                self._written.add(first)
+            else:
+                self._written.update(range(first, first + len(writes)))
+        if inputs:
+            self._read.update(inputs)
+            groups = suspects.of(inputs) if len(inputs) > 1 else suspects.get(inputs[0], groups)
+        if keeper.has_young:
+            self._look_around(ticket)
+        if encoder.objects:
+            self.on_objects(ticket, encoder)
+            last = self._last_lent.get(site)
+            is_usual = last and last[0] == encoder.numbers and not (written or encoder.sealed)
+            if last and is_usual and keeper.lend_again(last[2], ticket):
+                _, tokens, lent = last
+            else:
+                tokens, lent = self._lend(ticket, site, encoder, checksums)
+        has_suspects = groups and (len(groups) > 1 or not groups[0] <= lent)
+        # A replay never looks at what its inputs hold.
+        if (has_suspects or (suspects.synced and (inputs or self._heals))) and first > ticket + 1:
+            self._inspect(groups, ticket)
+        if groups or lent:
+            suspects.note_call(groups, lent, ticket, first, writes)
+        carried = writes if is_flat(writes) else [one if type(one) is int else 0 for one in writes]
+        self._newest.append((CALL, ticket, site, inputs, carried, first, tokens))
+        self._last_given = inputs, tokens
+        if written and tokens:
+            self._hand_over(ticket, inputs, writes, encoder, tokens)
+        if len(self._newest) > _LONG_LOG:
+            with self._copies.lock:
+                self._copies.log.compress()
+
+    def note_compared(self, argument: object, site: int) -> None:
+        """The last call compares this argument, or looks it up; see `objects.sharing.twins`."""
+        kept = self._keeper.by_id.get(id(argument))
+        if kept is not None and native.real_type(argument).__eq__ is object.__eq__:  # type: ignore[comparison-overlap]
+            self._log((COMPARE, self._ticket, kept.token, site))
+
+    def note_teller(self) -> None:
+        """The last call could tell two copies of one object apart."""
+        inputs, tokens = self._last_given
+        if len(inputs) + bool(tokens) > 1 and self._ticket not in self.tellers[-1:]:
+            self.tellers.append(self._ticket)
+
+    def before_sync(self, version: int) -> None:
+        """Raise if a call that this version may come from was given twins."""
+        if count := bisect.bisect(self.tellers, version):
+            self._catch_up(self.tellers[count - 1])
+            del self.tellers[:count]
+            self._raise_fault()
+
+    def gave_twins(self, ticket: int) -> bool:
+        """Say whether the last call got two copies of one object. That may need its reports."""
+        inputs, tokens = self._last_given
+        if ticket != self._ticket or len(inputs) + bool(tokens) < 2:
+            return False
+        self._catch_up(ticket)
+        with self._copies.lock:
+            return bool(self._copies.twins(inputs, tokens))
+
+    def note_trapped(self, array: object) -> None:
+        if (kept := self._keeper.by_id.get(id(array))) is not None:
+            self._keeper.trapped.add(kept)
+
+    def note_member(self, version: int) -> None:
+        """A member of this version is used, and not by way of its argument."""
+        self._log((WAKE, 0, version))
+
+    def note_overwrite(self, version: int) -> None:
+        """The last call writes over the memory of this version, and does not carry on from it."""
+        self._log((OVERWRITE, self._ticket, version))
+
+    def is_involved(self, version: int, data: codec.Buffer) -> bool:
+        """Say whether a version could have anything in common with another."""
+        if version in self._read or codec.is_shared(data):
+            return data[0] != codec.ATOM_FORM[0]
+        return version in self._written and data[0] != codec.ARRAY_FORM[0]
+
+    def decode(
+        self, version: int, data: codec.Buffer, into: Sequence[Any] = (), *, is_filled: bool = False
+    ) -> list[Any]:
+        """Do as `codec.decode`, for a version that the script syncs.
+
+        With `is_filled`, `into` is one ordinary array or None, whose memory is up to date already.
+        """
+        if given := self.literals.pop(version, None):
+            with literals.of_call(given, is_encoding=False):
+                return self.decode(version, data, into, is_filled=is_filled)
+        if not self.is_involved(version, data):
+            return [*into] if is_filled else codec.decode(data, into)
+        keeper = self._keeper
+        if version < self._link.next_ticket:  # A `put` is above.
+            self._last_synced = max(self._last_synced, version)
+        healed: list[int] = []
+        stand_ins = self._stand_ins(version, data, into, healed)
+        for tag, value in self.defaults.values_in(version).items():
+            stand_ins[tag] = functools.partial(lambda own, copy: own, value)
+            healed.append(tag)
+        if is_filled and into[0] is not None:
+            group = objects = [*into]
+        else:
+            group, objects = codec.load(data, into, stand_ins)
+        self.defaults.note_sync(version, objects)
+        now = self._now()
+        if keeper.by_id:
+            self._look_around(now)
+        rivals: set[int] = set()
+        if self._heals:
+            with self._copies.lock:
+                rivals = self._copies.rivals(version, healed)
+            for kept in filter(None, map(keeper.by_token.get, rivals)):
+                self._suspects.synced[kept] = now
+                if kept not in keeper.trapped:  # `releasing` sees to those.
+                    keeper.inspect([[kept]], now)
+        # A bare array's stand-in may be trapped, and so not look like one.
+        tagged = {codec.WHOLE: group[0]} if codec.WHOLE in healed else None
+        tagged = tagged or decoded_identities(group, objects)
+        tokens = {tag: keeper.lend(item, now).token for tag, item in tagged.items()}
+        if any(_is_users[type(item)] and _has_noticed_end(item) for item in tagged.values()):
+            self.mortal_ticket = self.mortal_ticket or 1
+        for tag in tokens.keys() - healed:
+            self._suspects.synced[keeper.by_token[tokens[tag]]] = now
+        if doubled := list(filter(None, map(keeper.by_token.get, rivals))):
+            self._doubled.update(doubled, map(keeper.by_token.__getitem__, tokens.values()))
+            self._output.watch_prints()
+        with self._copies.lock:
+            self._copies.expect_sync(version, tokens)
+        self._log((SYNC, now, version, tokens, healed))
+        return group
+
+    @contextlib.contextmanager
+    def releasing(self) -> Iterator[None]:
+        """Return a context in which to bring written objects up to date."""
+        keeper = self._keeper
+        with keeper.updating([k for k in keeper.trapped if k.outline is not None], self._now()):
+            yield
+        if self._heals:
+            keeper.sweep_young(self._now())
+        self._log((SWEPT, self._now()))
+
+    def filling(self, containers: Set[int]) -> contextlib.AbstractContextManager[None]:
+        """Return a context in which to put values in place of futures. It takes ids."""
+        kept = self._keeper.by_id
+        return self._keeper.updating([kept[key] for key in kept.keys() & containers], self._now())
+
+    def after_sync(self) -> None:
+        if self.mortal_ticket and not self._sites.mapping:
+            self._let_mortals_go()
+        if gaps.exist():
+            gaps.raise_for_reads()
+            self._output.watch_prints()
+        if self._copies.has_shared:
+            self._advance()
+            self._raise_fault()
+
+    def check(self) -> None:
+        """Raise if a stale copy has been used. Every task must have settled."""
+        self.sweep()
+        now = self._now()
+        for kept in self._keeper.sampled():
+            self._keeper.sample(kept, now)
+        self._advance()
+        self._raise_fault()
+
+    def sweep(self, time: float = 0, unlogged: float = math.inf) -> None:
+        """`unlogged` is the ticket of a call that has been lent objects and is not in the log."""
+        pointers.let_go()
+        self._link.tell_dropped()
+        reached, copied = min(self._advance(), unlogged), self._copies.in_script
+        self._keeper.sweep(
+            time or self._now(),
+            lambda kept: kept.lent + 1 >= reached or kept.token in copied,
+        )
+        with self._copies.lock:
+            self._suspects.synced = {
+                kept: synced
+                for kept, synced in self._suspects.synced.items()
+                if kept.instance is not None
+                and (synced + 1 >= reached or self._copies.has_rivals(kept.token))
+            }
+
+    def forget(self, instance: object) -> None:
+        """Give up every reference to an array that is about to be resized."""
+        if (kept := self._keeper.by_id.get(id(instance))) is not None:
+            self._keeper.absorb_views(kept)
+            self._keeper.hand_over(kept, self._now(), is_changed=True)
+        if type(instance) is np.ndarray:
+            gc.collect(1)
+
+    def _lend(
+        self, ticket: int, site: int, encoder: Encoder, checksums: dict[int, int]
+    ) -> tuple[dict[int, int], set[Kept]]:
+        """Keep and sample a call's objects. Return their tokens by number, and them as suspects."""
+        keeper, written, tokens, lent = self._keeper, encoder.written_objects, {}, set()
+        for number, item in _carried(encoder) if encoder.sealed else enumerate(encoder.objects):
+            # A written object that no call has read has no copies.
+            if _can_be_lent[type(item)] and (
+                number >= written or id(item) in keeper.by_id or keeper.has_relatives(item)
+            ):
+                kept = keeper.lend(item, ticket, checksums.get(number) if checksums else None)
+                tokens[number] = kept.token
+                if number < written:
+                    keeper.absorb_views(kept)
+                elif _is_users[type(item)] and _has_noticed_end(item):
+                    self.mortal_ticket = ticket
+                lent.add(kept)
+                if kept.base is not None:
+                    lent.add(kept.root)
+        # Ids tell only while their objects are kept, and a view may be kept by way of its like.
+        if len(lent) == len(tokens) == len(encoder.numbers) and not (checksums or encoder.sealed):
+            is_kept = encoder.numbers.keys() <= keeper.by_id.keys() and ticket != self.mortal_ticket
+            self._last_lent[site] = (dict(encoder.numbers), tokens, lent) if is_kept else None
+        return tokens, lent
+
+    def _hand_over(
+        self, ticket: int, inputs: list[int], writes: Sequence[Any], encoder: Encoder,
+        tokens: dict[int, int],
+    ) -> None:  # fmt: skip
+        keeper, groups = self._keeper, [group for group in writes if type(group) is list]
+        for group in groups if inputs else ():
+            if root := keeper.by_id.get(id(group[0])):
+                self._log((EXPOSE, ticket, root.token))
+        bare = {id(group[0]) for group in groups if codec.is_bare(group)}
+        for number, token in tokens.items():
+            if number < encoder.written_objects and (given := keeper.by_token.get(token)):
+                keeper.hand_over(given, ticket, is_changed=id(encoder.objects[number]) in bare)
+
+    def _let_mortals_go(self) -> None:
+        """An object is kept until every task so far has said what it made of it."""
+        with self._objects.lock:
+            self.mortal_ticket = 0
+            self._catch_up(self._link.next_ticket - 1)
+            with self._copies.lock:
+                rivalled = set(filter(self._copies.has_rivals, self._copies.in_script))
+            self._keeper.sweep(self._now(), lambda kept: kept.token in rivalled)
+            self.sweep()
+
+    def _note_dropped(self, versions: list[int]) -> None:
+        self._read.difference_update(versions)
+        for version in versions if self.literals else ():
+            self.literals.pop(version, None)
+        self._written.difference_update(versions)
+        self._suspects.forget(versions)
+        self._log((DROP, 0, versions))
+
+    def _now(self) -> float:
+        """Return a time after the last call and all earlier times, and before the next call."""
+        self._time = max(self._time, self._link.next_ticket - 1) + TICK
+        return self._time
+
+    def _catch_up(self, ticket: int) -> None:
+        """Take in every report up to this ticket, and every drop so far."""
+        self._link.wait(ticket)
+        self._link.tell_dropped()
+        self._advance()
+
+    def _advance(self) -> float:
+        with self._copies.lock:
+            return self._copies.advance(self._link.settled)
+
+    def _look_around(self, now: float) -> None:
+        """Note which of the script's objects have gone before a call or a sync."""
+        keeper, before = self._keeper, now - TICK / 2
+        keeper.sweep_young(before)
+        if len(keeper.by_id) + len(self._suspects.synced) // 2 > keeper.sweep_at:
+            self.sweep(before)
+
+    def _inspect(self, groups: Groups, ticket: int) -> None:
+        """Look at the objects of which a call's inputs may hold copies."""
+        # Sweep sooner than memory needs, so that calls stop looking at what has no copies.
+        if (allowance := self._for_sweeps).is_left():
+            began = time.perf_counter()
+            self.sweep(ticket - TICK / 2, unlogged=ticket)
+            allowance.share = _SHARE_FOR_MANY if len(self._keeper.by_id) > _FEW else _SHARE_FOR_FEW
+            allowance.spend(began)
+        synced = self._suspects.synced
+        if gone := self._keeper.inspect([*groups, synced] if synced else groups, ticket):
+            for group in groups:
+                group.difference_update(gone)
+            for kept in gone if synced else ():
+                synced.pop(kept, None)
+
+    def _stand_ins(
+        self, version: int, data: codec.Buffer, into: Sequence[Any], used: list[int]
+    ) -> codec.StandIns:
+        """Return ways to the script's own objects. `used` gets the tags of those that work."""
+        if not (self._heals or codec.is_shared(data)):
+            return {}
+        # What is healed shows in later calls, so it must not depend on when reports arrive.
+        self._catch_up(self._last_synced)
+        with self._copies.lock:
+            self._heals |= self._copies.has_copies(version)
+            sources = set() if into else self._copies.sources(version, self._last_synced)
+        # A written object is the script's own too, once it is up to date.
+        if sources := sources & self._written:
+            for instance in self._objects.written_as(sources):
+                self._objects.release(instance)
+        with self._copies.lock:
+            heirs = list(self._copies.heirs(version))
+        found: codec.StandIns = {}
+        for tag, token, window in heirs:
+            if (kept := self._keeper.by_token.get(token)) is not None and tag not in found:
+                found[tag] = functools.partial(self._stand_in, kept, window, used, tag)
+        return found
+
+    def _stand_in(self, kept: Kept, window: View, used: list[int], tag: int, copy: Any) -> Any:
+        own = kept.instance
+        if window == ():  # If this is a dict, it has the object's attributes.
+            own = own_dict(own) if type(copy) is dict and not hooks.is_pending(own) else None
+            kept.has_lent_its_dict |= own is not None
+        elif window:
+            look = functools.partial(through, window=window, writeable=copy.flags.writeable)
+            is_trapped = type(own) in native.real_types
+            own = self._objects.peek(own, None, look) if is_trapped else look(own)
+        if own is None:
+            return copy
+        used.append(tag)
+        if has_finalizer[type(copy)]:
+            native.skip_finalizer(copy)
+        return own
+
+    def _tells_twins_apart(self, site: int) -> bool:
+        code = getattr(self._sites.by_number[site].function, "__code__", None)
+        return code is not None and twins.tests_identity(code)
+
+    def _raise_fault(self) -> None:
+        gaps.raise_for_reads()
+        confusion, causes = self._copies.confusion, self._copies.fault
+        if not (causes := causes or (confusion[1] if confusion else ())):
+            return
+        sites = [self._sites.by_number[cause.site] for cause in causes]
+        if self._copies.fault or not confusion:
+            trouble = (
+                "one of the two was changed while the other was still in use. Line by line the"
+                " change would show in both, but here they are copies. Have the task return or"
+                " store a copy (`x.copy()`)"
+            )
+        else:
+            sites.append(self._sites.by_number[confusion[0]])
+            trouble = (
+                f"{sites[-1].name} gets both and tests for identity. Line by line they are one"
+                " object, but here they are copies. Call tessel.sync on its arguments first"
+            )
+        error = TaskMisuse(
+            f"{sites[0].name} returned or stored an object that {causes[0].parameter} also holds,"
+            f" and {trouble}"
+        )
+        for site in dict.fromkeys(sites):
+            error.add_note(site.note())
+        raise error

@@ -1,0 +1,366 @@
+"""Objects that are one line by line and copies here, and whether a stale copy was ever used.
+
+A task that returns or stores part of an argument makes a copy of it: there are now two, each in a
+version or in the script's memory. That is harmless until one is changed. From then on the others
+are *stale*, and the answer is wrong only if one of those is used: by a task that gets its version,
+by a sync, or by the script, which is taken to use all that it can name.
+
+Only workers can see sharing, and they report it long after the script has gone on. So the script
+logs what it does, and this module goes through the log in program order as the reports come in
+(see `tessel.worker.sharing`). It deals in numbers alone. An object in a version is its *tag*, one
+in the script is its *token* (see `objects.sharing.kept`), and times are tickets, with fractions
+for what happens between calls. Where the time of a
+change is not known exactly it is the earliest possible one, so doubt ends in an error.
+"""
+
+import collections
+import itertools
+import marshal
+import threading
+import zlib
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+from tessel.objects.sharing.originals import Cause, Copy, Fault, Form, Holder, Original, Place
+from tessel.values import arrays
+from tessel.values.codec import WHOLE
+from tessel.values.nodes import MARSHAL_VERSION
+from tessel.values.report import Review, Run, View
+from tessel.values.windows import Extent, may_overlap, phantom
+
+#: Events. Each is a tuple of one of these, its time, and the other arguments of its method below.
+CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP, EXPOSE, COMPARE = range(12)
+_CHUNK = 512  # Few, so that events are gone before the collector has moved them twice.
+_LOOSE_CHUNKS = 512  # About 20 MB. Beyond that, memory matters more than the time that zlib takes.
+Tokens = dict[int, int]  #: By tag.
+
+
+class Log:
+    """A queue of events, compressed when it is long. Any thread may `add`."""
+
+    def __init__(self) -> None:
+        self.newest: collections.deque[Any] = collections.deque()
+        self.add = self.newest.append
+        self._oldest: collections.deque[Any] = collections.deque()
+        self._last_of_oldest = 0  # The ticket of the last call there.
+        #: Each with the ticket of its last call, and whether zlib has packed it.
+        self._chunks: collections.deque[tuple[int, bool, bytes]] = collections.deque()
+
+    def compress(self) -> None:
+        while len(self.newest) >= _CHUNK:
+            events = list(itertools.starmap(self.newest.popleft, itertools.repeat((), _CHUNK)))
+            last_call = next((event[1] for event in reversed(events) if event[0] == CALL), 0)
+            data, is_packed = (
+                marshal.dumps(events, MARSHAL_VERSION),
+                len(self._chunks) >= _LOOSE_CHUNKS,
+            )
+            self._chunks.append(
+                (last_call, is_packed, zlib.compress(data, 1) if is_packed else data)
+            )
+
+    def skip(self, ticket: int) -> bool:
+        """Drop the chunks whose calls are all before `ticket`. Say whether a chunk comes next."""
+        if self._oldest and self._last_of_oldest < ticket:
+            self._oldest.clear()
+        while not self._oldest and self._chunks and self._chunks[0][0] < ticket:
+            self._chunks.popleft()
+        return bool(self._chunks or self._oldest)
+
+    def front(self) -> collections.deque[Any]:
+        """Return the part that starts with the oldest event."""
+        if not self._oldest and self._chunks:
+            self._last_of_oldest, is_packed, data = self._chunks.popleft()
+            events = marshal.loads(zlib.decompress(data) if is_packed else data)
+            self._oldest.extend(events)
+        return self._oldest or self.newest
+
+
+class Copies:
+    """Hold `lock` around each method."""
+
+    def __init__(self, tells_twins_apart: Callable[[int], bool]) -> None:
+        """The function takes a site; see `objects.sharing.twins`."""
+        self._tells_twins_apart = tells_twins_apart
+        #: The site of the first call that could tell two copies apart, and the calls behind them.
+        self.confusion: tuple[int, Fault] | None = None
+        self.lock, self.log = threading.Lock(), Log()
+        self.reviews: dict[int, list[Review]] = {}  #: By ticket.
+        self.in_script: dict[int, Place] = {}  #: By token.
+        self.has_shared = False
+        self.fault: Fault = ()  #: For the first stale copy that was used.
+        self.sound_until = float("inf")  #: The time of that use, or of the confusion.
+        self._holders: dict[int, Holder] = {}  # By version.
+        self._synced: dict[int, Tokens] = {}  # For syncs still in the log.
+        self._suspects: dict[int, Place] = {}  # Synced copies that were set aside, by token.
+        self._handlers: list[Any] = [
+            *(self._call, self._sync, self._script_changed),
+            *(self._gone, self._merged, self._adjoined, self._overwritten),
+            *(self._woken, self._swept, self._dropped, self._exposed, self._compared),
+        ]
+
+    def advance(self, settled: int) -> float:
+        """Go through the log as far as calls have settled. Return a ticket that it has reached."""
+        reviews = itertools.chain.from_iterable(self.reviews.values())
+        if not (self.has_shared or self._synced or any(review.shares for review in reviews)):
+            self.reviews.clear()
+            if self.log.skip(settled):
+                return settled
+        while events := self.log.front():
+            for _ in range(len(events)):
+                event = events[0]
+                if (kind := event[0]) == CALL and event[1] >= settled:
+                    return int(event[1])
+                events.popleft()
+                # Until something is shared there are no copies, and most events change nothing.
+                if self.has_shared or kind == SYNC or (kind == CALL and event[1] in self.reviews):
+                    self._handlers[kind](*event[1:])
+                    if (self.fault or self.confusion) and event[1]:
+                        self.sound_until = min(self.sound_until, _acts_at(event))
+        return float("inf")
+
+    def heirs(self, version: int) -> Iterator[tuple[int, int, View]]:
+        """Yield a tag, and the token of that very object or of one that it is this view of."""
+        for tag, place in self._places(version).items():
+            for _, form in _current(place):
+                if form.view != ():
+                    yield from ((tag, heir, None) for heir in form.heirs)
+                if form.view is not None:
+                    yield from ((tag, heir, form.view) for heir in form.original.whole.heirs)
+
+    def sources(self, version: int, last: int) -> set[int]:
+        """Return the versions, made up to ticket `last`, that this one's copies came from."""
+        originals = {form.original for place in self._places(version).values() for _, form in place}
+        holders = [one.whole.holders.get(one.home) for one in originals if not one.whole.named]
+        return {holder.version for holder in holders if holder and holder.ticket <= last} - {
+            version
+        }
+
+    def has_rivals(self, token: int) -> bool:
+        """Say whether there is another copy of an object of the script's, or of its memory."""
+        return any(
+            other.holders or other.named.keys() - {token}
+            for _, form in self.in_script.get(token, ())
+            for other in form.original.overlapping(form)
+        )
+
+    def rivals(self, version: int, healed: list[int]) -> set[int]:
+        """Return the tokens of the script's objects of which a sync leaves it a second copy."""
+        places = self._places(version)
+        forms = [form for tag in places.keys() - healed for _, form in places[tag]]
+        others = [other for form in forms for other in form.original.overlapping(form)]
+        return {token for other in others for token in (*other.heirs, *other.named)}
+
+    def twins(self, versions: list[int], tokens: Tokens) -> Fault:
+        """Return the calls behind two copies of one object among these, if there are any."""
+        holders = [self._holders[version] for version in versions if version in self._holders]
+        found = [(p, holder.aside) for holder in holders for p in holder.places.values()]
+        found += [(self.in_script.get(token, []), frozenset()) for token in tokens.values()]
+        seen: dict[Original, list[tuple[Copy, Form]]] = {}
+        for place, aside in found:
+            for copy, form in _current(place):
+                if copy in aside:
+                    continue
+                for other, its_form in seen.setdefault(form.original, []):
+                    if other is not copy and form.may_overlap(its_form):
+                        return form.blame(copy, other)
+                seen[form.original].append((copy, form))
+        return ()
+
+    def has_copies(self, version: int) -> bool:
+        return bool(self._places(version))
+
+    def expect_sync(self, version: int, tokens: Tokens) -> None:
+        """Let later syncs use these objects, though the log has yet to reach this one."""
+        self._synced[version] = tokens
+        self._name_heirs(version)
+
+    def _call(
+        self, ticket: int, site: int, inputs: list[int], writes: Any, first: int, tokens: Tokens
+    ) -> None:
+        """`writes` has the version, or 0, that each output from `first` on carries on from."""
+        if holders := self._holders:
+            # A replay never looks at what its inputs hold, and acts as of its first log.
+            is_replay = first == ticket + 1 and len(inputs) > 1
+            for version in () if is_replay else inputs:
+                if (holder := holders.get(version)) is not None:
+                    holder.used, self.fault = ticket, self.fault or holder.fault
+            if inputs and not (is_replay or self.confusion) and self._tells_twins_apart(site):
+                self.confusion = (site, why) if (why := self.twins(inputs, tokens)) else None
+            for new, old in enumerate(writes, first):
+                self._overwritten(inputs[1] if is_replay else ticket, old)
+                if (holder := holders.pop(old, None)) is not None:
+                    holders[new], holder.version, holder.ticket = holder, new, ticket
+        for review in self.reviews.pop(ticket, ()):
+            self.has_shared |= bool(review.shares)
+            if self.has_shared:
+                self._review(review, ticket, inputs, tokens, Cause(site, review.parameter))
+        if self._synced and holders:
+            for version in (*inputs, *range(ticket + 1, first + len(writes))):
+                self._name_heirs(version)
+
+    def _review(
+        self, review: Review, ticket: int, inputs: list[int], tokens: Tokens, cause: Cause
+    ) -> None:
+        def objects(runs: list[Run]) -> Iterator[tuple[int, int, Place, int, int, Any]]:
+            """Yield each one's version or 0, its tag or token, its place, and the rest."""
+            for where, first, count, to, tag, detail in runs:
+                version = where and (ticket + where if where > 0 else inputs[~where])
+                if version and version not in self._holders and runs is not review.shares:
+                    continue
+                for offset in range(count):
+                    key = first + offset if version else tokens.get(first + offset)
+                    if key is not None:
+                        place = (self._places(version) if version else self.in_script).get(key, [])
+                        yield version, key, _current(place), ticket + to, tag + offset, detail
+
+        for _, _, place, _, _, maker in objects(review.changes):
+            self._change(place, inputs[~maker] if maker < 0 else ticket - maker)
+        moves = [move for move in objects(review.moves) if move[2]]
+        for where in review.replaced:
+            if holder := self._holders.get(ticket + where):
+                holder.empty()
+        for _, _, place, to, tag, view in moves:
+            for copy, form in place:
+                self._enter(ticket, to, tag, copy, form.seen_through(view))
+        made: dict[tuple[Copy, int], Copy] = {}  # Views of one copy stay one.
+        for version, key, place, to, tag, view in objects(review.shares):
+            for source, form in place or self._originate(ticket, version, key, cause):
+                copy = made.setdefault((source, to), Copy(cause))
+                self._enter(ticket, to, tag, copy, form.seen_through(view))
+        for where, first_tag in review.aside:
+            if holder := self._holders.get(ticket + where):
+                holder.set_aside(first_tag)
+
+    def _originate(self, ticket: int, version: int, key: int, cause: Cause) -> Place:
+        """Enter an object that is copied for the first time since it last changed."""
+        original = Original(cause)
+        place = [(original.home, original.whole)]
+        if version:
+            self._enter(ticket, version, key, *place[0])
+        else:
+            self.in_script[key] = place
+            original.whole.named[key] = original.home
+            original.whole.name_heir(key)
+        return place
+
+    def _enter(self, ticket: int, version: int, tag: int, copy: Copy, form: Form) -> None:
+        holder = self._holders.get(version) or Holder(version, ticket)
+        self._holders[version] = holder
+        if not any(other.original is form.original for _, other in holder.places.get(tag, ())):
+            holder.add(tag, copy, form)
+
+    def _places(self, version: int) -> dict[int, Place]:
+        return self._holders[version].places if version in self._holders else {}
+
+    def _name_heirs(self, version: int) -> None:
+        if tokens := self._synced.get(version):
+            for tag, place in self._places(version).items():
+                for _, form in _current(place) if tag in tokens else ():
+                    form.name_heir(tokens[tag])
+
+    def _sync(self, time: float, version: int, tokens: Tokens, healed: list[int]) -> None:
+        """`healed` has the tags for which the script's own objects stood in."""
+        self._synced.pop(version, None)
+        places = self._places(version)
+        for tag in places.keys() - healed:
+            for copy, form in places[tag]:
+                if tag in tokens and copy in self._holders[version].aside:
+                    self._suspects.setdefault(tokens[tag], []).append((copy, form))
+                else:
+                    self._refuse_if_stale(copy, form)
+                if tag not in tokens:
+                    form.note_end(copy, time)
+                elif form.leaver is not copy:
+                    self.in_script.setdefault(tokens[tag], []).append((copy, form))
+                    form.named[tokens[tag]] = copy
+                    form.name_heir(tokens[tag])
+
+    def _script_changed(self, since: float, token: int) -> None:
+        self._change(self.in_script.get(token, []), since)
+
+    def _gone(self, time: float, token: int) -> None:
+        was_unseen = self._suspects.pop(token, None)
+        for copy, form in self.in_script.pop(token, ()):
+            if not was_unseen:
+                form.note_end(copy, time)
+            form.named.pop(token, None)
+
+    def _exposed(self, ticket: int, token: int) -> None:
+        """The last call may write this very object. It could read another copy, and then undo."""
+        self.fault = self.fault or self._twin_in_input(ticket, token, if_written=False)
+
+    def _compared(self, ticket: int, token: int, site: int) -> None:
+        """The last call compares this object, which equals only itself."""
+        if not self.confusion and (why := self._twin_in_input(ticket, token, if_written=True)):
+            self.confusion = site, why
+
+    def _twin_in_input(self, ticket: int, token: int, *, if_written: bool) -> Fault:
+        for copy, form in _current(self.in_script.get(token, [])):
+            for other, holder in form.holders.items():
+                is_given = holder.used == ticket and (if_written or holder.ticket != ticket)
+                if is_given and other not in holder.aside:
+                    return form.blame(copy, other)
+        return ()
+
+    def _merged(self, time: float, view: int, base: int) -> None:
+        for copy, form in _current(self.in_script.pop(view, [])):
+            form.named.pop(view, None)
+            unknown = form.seen_through(())
+            unknown.named[base] = copy
+            self.in_script.setdefault(base, []).append((copy, unknown))
+
+    def _adjoined(self, time: float, extents: dict[int, Extent]) -> None:
+        """These views of one array are going, and after that nothing would tell that they meet."""
+        places = [_current(self.in_script.get(token, [])) for token in extents]
+        shared = [(place, phantom(e)) for place, e in zip(places, extents.values()) if place]  # noqa: B905
+        for part in arrays.overlapping([memory for _, memory in shared]):
+            for (near, ours), (far, theirs) in itertools.permutations(
+                map(shared.__getitem__, part), 2
+            ):
+                for _, form in near if may_overlap(ours, theirs) else ():
+                    form.original.neighbours += tuple(other.original for _, other in far)
+
+    def _overwritten(self, time: float, version: int) -> None:
+        """No worker looks at what a task does to a version that is one array."""
+        if place := self._places(version).get(WHOLE):
+            self._change(place, time)
+            self._holders[version].empty()
+
+    def _woken(self, time: float, version: int) -> None:
+        """The script has a way to a member of this version."""
+        if (holder := self._holders.get(version)) is not None and holder.aside:
+            holder.set_aside(float("inf"))
+
+    def _swept(self, time: float) -> None:
+        """Written objects are up to date, and the members that only they held have gone."""
+        for place in self._suspects.values():
+            for copy, form in place:
+                self._refuse_if_stale(copy, form)
+        self._suspects.clear()
+
+    def _dropped(self, time: float, versions: Iterable[int]) -> None:
+        for version in versions if self._holders else ():
+            if holder := self._holders.pop(version, None):
+                holder.empty()
+
+    def _change(self, place: Place, since: float) -> None:
+        for copy, form in _current(place):
+            self._refuse_if_stale(copy, form)
+            for other in form.original.overlapping(form):
+                if (rival := other.note_change(copy, since)) is not None:
+                    self.fault = self.fault or form.blame(copy, rival)
+            form.leaver = copy
+
+    def _refuse_if_stale(self, copy: Copy, form: Form) -> None:
+        if form.is_stale(copy):
+            self.fault = self.fault or form.blame(copy, form.changer)
+
+
+def _acts_at(event: tuple[Any, ...]) -> float:
+    """A replay acts as of its first log."""
+    is_replay = event[0] == CALL and event[5] == event[1] + 1 and len(event[3]) > 1
+    return float(event[3][1] if is_replay else event[1])
+
+
+def _current(place: Place) -> Place:
+    return [(copy, form) for copy, form in place if form.leaver is not copy]

@@ -1,0 +1,221 @@
+"""The script changes files ahead of its tasks. This keeps the disk as it would be line by line.
+
+- If a task fails and ends the run, what the script changed since that call goes back. So each call
+  sets a *mark* in the undo log: twice its ticket. Its task's own files are published just under it.
+  What runs line by line as well stays: the `cleanups` around that call, and all that follows the
+  exception or the script's last line. For files that are open, see `held`.
+- Under `--keep` nothing goes back on a resume, so a change waits for the files of earlier tasks.
+"""
+
+import io
+import os
+import sys
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+
+from tessel.client.link import Link
+from tessel.intercept.observer import next_step
+from tessel.paths import hooks
+from tessel.paths.cleanups import Cleanups
+from tessel.paths.disk import Disk
+from tessel.paths.held import Handle, Held
+from tessel.undo import Unwritten
+from tessel.undo.choices import named
+from tessel.undo.files import is_within
+from tessel.usercode.gating import loader
+from tessel.values.untracked import is_untracked
+
+
+@dataclass
+class _Tidying:
+    """The changes that one clean-up has made, between two places in the log."""
+
+    calls: list[range]  # They stay if one of these fails.
+    start: int
+    stop: int = sys.maxsize
+    paths: set[str] = field(default_factory=set)  # With "" if it has started a program.
+
+    def has(self, place: int, path: str) -> bool:
+        return self.start < place <= self.stop and ("" in self.paths or is_within(path, self.paths))
+
+
+@dataclass
+class _Ending:
+    """What the script does from here on, it does line by line too."""
+
+    ticket: int  # The next.
+    unwritten: dict[Handle, int]  # The open files, and how many bytes each has yet to write.
+    is_at_call: bool = False  # No line has run since the call that failed.
+    reopened: dict[str, int] = field(default_factory=dict)  # Their paths' next uses, in the log.
+
+
+class Ahead:
+    def __init__(
+        self, link: Link, disk: Disk, is_behind: Callable[[], bool], catch_up: Callable[[], None]
+    ) -> None:
+        """`is_behind` says whether tasks may owe the disk a file, and `catch_up` waits for all."""
+        self._link, self._disk, self._run = link, disk, disk.run
+        self._is_behind, self._catch_up = is_behind, catch_up
+        self._has_run_ahead = False
+        self._released = 1  # No call before this one can be gone back to.
+        self._held, self._cleanups = Held(disk.programs.are_running), Cleanups()
+        self._tidyings: deque[_Tidying] = deque()
+        self._tidying: _Tidying | None = None  # The last of those, while it goes on.
+        self._failed: set[int] = set()  # Those that may yet end the run.
+        self._raised: dict[int, _Ending] = {}  # By ticket: as the script got its error.
+        self._ended: _Ending | None = None  # At the script's last line.
+        self._latest: _Ending | None = None
+        self._last_call = 0, 0  # Its ticket and its line, if any file was open.
+
+    def before_change(self, path: str = "") -> None:
+        """The script changes this path, or starts a program that may change any."""
+        is_device = path.startswith(("/dev/", "/proc/")) and not path.startswith("/dev/shm/")
+        if is_device or is_untracked(path):
+            return
+        self._disk.before_change()
+        if os.path.isfile(path):
+            self._disk.siblings.before_update(path)
+        self._wait_if_keeping()
+        self._note_if_ahead()
+        self._held.has_changed = bool(self._held.open)
+        if self._released >= self._link.next_ticket:
+            self._run.mark(0)  # Until the next call, there is nothing to go back to.
+        elif loader.has_script:
+            self._note_tidying(self._cleanups.calls_served(sys._getframe()), path)
+            for ending in filter(None, (self._latest, self._ended)):
+                if any(each.path == path for each in ending.unwritten):
+                    ending.reopened.setdefault(path, next_step())
+
+    @contextmanager
+    def keeping_step(self) -> Iterator[None]:
+        """The block puts some tasks' files on disk, which may get ahead of earlier tasks'."""
+        self._wait_if_keeping()
+        yield
+        self._note_if_ahead()
+
+    def saw_open(self, path: str, *, has_object: bool) -> None:
+        """`has_object` says that it is by Python's `open`."""
+        if not is_untracked(path):
+            self._held.opened[path] = has_object
+        if path in (earlier := self._held.earlier):
+            earlier[path] = min(earlier[path], self._link.next_ticket)
+
+    def before_call(self) -> None:
+        ticket, held = self._link.next_ticket, self._held
+        around = self._cleanups.before_call(ticket, sys._getframe(1))
+        if held.open or held.opened:
+            held.before_call(ticket, around)
+            self._last_call = ticket, self._cleanups.line_of(sys._getframe(1))
+            if held.open and not self._has_run_ahead:  # A write to one raises no event.
+                self._set_ahead(True)
+        if self._tidying:
+            self._note_tidying([], "")
+        if loader.has_script:  # A notebook or a test runner goes on after a failure.
+            self._run.mark(2 * ticket)
+
+    def saw_raise(self, ticket: int) -> None:
+        self._latest = self._raised.setdefault(ticket, self._begin_ending())
+        self._latest.is_at_call = self._last_call == (
+            ticket,
+            self._cleanups.line_of(sys._getframe()),
+        )
+
+    def saw_last_line(self) -> None:
+        self._ended = self._ended or self._begin_ending()
+
+    def release(self, settled: int, failed: list[int]) -> None:
+        """The tasks before `settled` are done, or have failed."""
+        self._failed.update(failed)
+        for raised, then in self._raised.copy().items():
+            if then.ticket < self._link.next_ticket and raised < settled:  # It has gone on.
+                del self._raised[raised]
+                self._failed.discard(raised)
+        first = min([settled, *self._failed, *self._raised.copy()])
+        self._disk.first_unsafe = self._released = max(self._released, first)
+        self._run.release(2 * self._released - 1)
+        self._held.release(self._released)
+        while self._tidyings and all(c.stop <= self._released for c in self._tidyings[0].calls):
+            self._tidyings.popleft()
+
+    def go_back(self, ticket: int) -> None:
+        """This task's failure ends the run."""
+        if not loader.has_script or ticket < self._released:
+            return
+        ending = self._raised.get(ticket) or self._ended or self._begin_ending()
+        self._held.look(self._link.next_ticket, [])
+        texts = {h: h.file for h in self._held.open.values() if type(h.file) is io.TextIOWrapper}
+        spared = {handle.path for handle in self._held.open.values() if handle not in texts}
+        spared |= {path for path, end in self._held.earlier.items() if ticket < end}
+        unwritten, unsure = dict[str, Unwritten](), set[str]()
+        for handle in self._held.at(ticket):
+            path, text = handle.at(ticket)
+            if text:
+                unwritten[path] = text._replace(carried=ending.unwritten.get(handle, 0))
+            else:
+                spared.add(path)
+                unsure.update(() if ending.is_at_call else [path])
+        with _flushed([file for h, file in texts.items() if h.path not in hooks.ordered_paths]):
+            stays = self._staying(ticket, ending)
+            mixed = self._run.undo_to(2 * ticket, stays, spared | hooks.ordered_paths, unwritten)
+        if mixed := {*mixed, *filter(os.path.exists, unsure)} - hooks.ordered_paths:
+            self._link.on_notice(
+                f"{named(mixed)} may hold what the script wrote after the call that failed"
+            )
+
+    def saw_all_published(self) -> None:
+        self._set_ahead(False)
+
+    def _staying(self, ticket: int, ending: _Ending) -> Callable[[int, int, str], bool]:
+        tidyings = [t for t in self._tidyings.copy() if any(ticket in each for each in t.calls)]
+        # Line by line these were never opened, so they are not flushed or closed either.
+        needless = {each.path for each in ending.unwritten if each.calls.start > ticket}
+
+        def stays(place: int, mark: int, path: str) -> bool:
+            if mark < 2 * ending.ticket - 1:
+                return any(each.has(place, path) for each in tidyings)
+            return path not in needless or place > ending.reopened.get(path, place)
+
+        return stays
+
+    def _note_tidying(self, calls: list[range], path: str) -> None:
+        if self._tidying and self._tidying.calls != calls:
+            self._tidying.stop, self._tidying = next_step(), None
+        if calls:
+            if not self._tidying:
+                self._tidying = _Tidying(calls, next_step())
+                self._tidyings.append(self._tidying)
+            self._tidying.paths.add(path)
+
+    def _wait_if_keeping(self) -> None:
+        if self._run.keeps and self._is_behind():
+            self._catch_up()
+
+    def _note_if_ahead(self) -> None:
+        if not self._has_run_ahead and self._is_behind():
+            self._set_ahead(True)
+
+    def _set_ahead(self, is_ahead: bool) -> None:
+        self._has_run_ahead = is_ahead
+        self._run.set_pending(is_ahead)
+
+    def _begin_ending(self) -> _Ending:
+        ticket, held = self._link.next_ticket, self._held
+        if loader.has_script:
+            self._run.mark(2 * ticket - 1)
+        if held.open or held.opened:
+            held.look(ticket, [])
+        return _Ending(ticket, {each: each.count_unwritten() for each in held.open.values()})
+
+
+@contextmanager
+def _flushed(files: list[io.TextIOWrapper]) -> Iterator[None]:
+    """They stay open as they go back, and a finalizer may yet add to one."""
+    for file in files:
+        with suppress(OSError):
+            file.flush()
+    yield
+    for file in files:
+        with suppress(OSError):
+            file.seek(0, os.SEEK_END)

@@ -1,0 +1,81 @@
+"""Programs that the script has started, and that are still running.
+
+The script's hooks do not see what they read, so nothing pending may be left stale in their sight.
+"""
+
+import os
+import re
+import resource
+from contextlib import suppress
+
+import psutil
+
+from tessel.paths.hooks import unwatched
+
+_TESSELS = re.compile(r"-m tessel\.|tessel\.undo\.watcher")
+_HELPERS = re.compile(r"multiprocessing\.(resource_tracker|forkserver)|loky\.backend\.resource_t")
+_PIPELINE_SECONDS = 0.05  # The other commands of the script's pipeline start with it.
+_UNUSED_LIMIT = 10  # RLIMIT_LOCKS, which Linux ignores. A random one marks the script's programs.
+
+
+class Programs:
+    def __init__(self) -> None:
+        self._may_run = True
+        self._mark = int.from_bytes(os.urandom(7))
+        self._has_started = False  # Whether any may have left a daemon.
+
+    def saw_start(self) -> None:
+        self._may_run = self._has_started = True
+        hard = resource.getrlimit(_UNUSED_LIMIT)[1]
+        self._mark %= hard + 1 or 2**63
+        resource.setrlimit(_UNUSED_LIMIT, (self._mark, hard))
+
+    def are_running(self) -> bool:
+        if self._may_run:
+            with unwatched:
+                commands = [(child, _command(child)) for child in psutil.Process().children()]
+                users = [(child, text) for child, text in commands if not _TESSELS.search(text)]
+                if any(_is_working(child, text) for child, text in users) or _has_orphans():
+                    return True
+                if self._has_started and _has_daemons(self._mark):
+                    return True
+            self._has_started = False
+            # A fork server starts workers with no event here.
+            self._may_run = any("forkserver" in text for _, text in users)
+        return False
+
+
+def _has_orphans() -> bool:
+    """A program that a shell has left in the background stays in the script's process group."""
+    group, since = os.getpgrp(), psutil.Process().create_time() + _PIPELINE_SECONDS
+    for pid in psutil.pids():
+        with suppress(psutil.Error, OSError):
+            if os.getpgid(pid) == group and (process := psutil.Process(pid)).create_time() > since:
+                is_orphan = (parent := process.ppid()) == 1 or os.getpgid(parent) != group
+                if is_orphan and _command(process):
+                    return True
+    return False
+
+
+def _has_daemons(mark: int) -> bool:
+    """Whatever else one has given up, it has the limit that it inherited."""
+    for pid in psutil.pids():
+        with suppress(psutil.Error, OSError):
+            if resource.prlimit(pid, _UNUSED_LIMIT)[0] == mark and os.getpgid(pid) != os.getpgrp():
+                process = psutil.Process(pid)
+                if _is_working(process, text := _command(process)) and not _TESSELS.search(text):
+                    return True
+    return False
+
+
+def _command(process: psutil.Process) -> str:
+    """Return "" for one that has ended."""
+    with suppress(psutil.Error):
+        return " ".join(process.cmdline())
+    return ""
+
+
+def _is_working(process: psutil.Process, command: str) -> bool:
+    with suppress(psutil.Error):
+        return bool(process.children() if _HELPERS.search(command) else command)
+    return False

@@ -1,0 +1,303 @@
+"""The job's transaction on its files, as the script's process begins and ends it.
+
+`tessel.undo` keeps the log. This module says which job it is, and ties the log to the job's ledger:
+before a run's first change, the ledger gets a note of the log. A later run that finds the note and
+not that log stops, since it could only apply the job's changes twice.
+"""
+
+import json
+import os
+import sys
+import tempfile
+import threading
+import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import xxhash
+
+from tessel import undo
+from tessel.client.link import JobStopped, Link, print_notice
+from tessel.client.options import RunOptions
+from tessel.intercept import observer
+from tessel.launch import embedded
+from tessel.paths.hooks import listen, unwatched
+from tessel.protocol.job_names import EARLIER_RELEASE
+from tessel.protocol.variables import ignored_variables
+from tessel.protocol.wording import as_text
+from tessel.script.start import second_go
+from tessel.undo import programs
+from tessel.undo.earlier import converting
+from tessel.values import untracked
+from tessel.values.finalizers import flush_open_files
+from tessel.values.software import cache_folders, installed_folders
+
+_NOTE = "undo.%d"  # Each time that a kept job is taken up, it has another.
+_LENGTH = "ledger"  # In the job's store: its id, and how long its ledger is known to be.
+_WITHOUT_FLAGS = (
+    ". Without `tessel run`, set TESSEL_RESUME to keep, keep:PATH, undo or fresh for such a flag"
+)
+
+current: "Transaction | None" = None
+
+
+def job_of(directory: str, title: str) -> undo.Job:
+    """Name a job in a way that stays if its folder is renamed."""
+    return undo.Job(directory, title.replace(as_text(directory.rstrip("/") or "//") + "/", ""))
+
+
+def begin(
+    options: RunOptions, title: str, link: Link | None = None, home: str = ""
+) -> "Transaction":
+    """Undo the job's last run, and observe this one. `link` is given if it may have a note.
+
+    `home` is the folder of an embedded cluster.
+    """
+    global current
+    job, token = job_of(os.getcwd(), title), None
+    if link and (note := _note_in(link)):
+        job = undo.Job(job.directory, note[0])
+        token = None if options.keep or _ended_elsewhere(job).exists() else note[1]
+    if link and not (options.fresh or options.keep or options.undo):
+        _check_length(job, link)
+    earlier = None
+    if link and not note and EARLIER_RELEASE in (ready := link.ready()).notes:
+        earlier = converting.Ledger(ready.job_id, ready.notes, home if ready.since == 1 else "")
+    if current and current.job.title != job.title:  # A cell has named the job since the import.
+        current.end_without_job()
+    is_first_call = current is not None
+    if not current:
+        current = Transaction(options, job, token, title, earlier)
+    elif earlier and not (current.run.is_resumed or current.run.keeps or options.fresh):
+        with current.refusing():
+            converting.convert_late(job, title, earlier, print_notice).save(current.run.folder)
+    elif token and not current.run.keeps:
+        with current.refusing():
+            current.run.check(token)
+    if is_first_call:
+        with current.refusing():
+            current.run.check_first_call()
+    return current
+
+
+def _check_length(job: undo.Job, link: Link) -> None:
+    """Stop once if the heads have lost entries. The nodes know that too, unless they have too."""
+    ready = link.ready()
+    with suppress(OSError, ValueError), undo.paused():
+        if folder := undo.folder_of(job):
+            job_id, length = (file := Path(folder, _LENGTH)).read_text().split()
+            if job_id == ready.job_id and int(length) > ready.length:
+                link.measure_nodes()  # One that remembers them stops this run, and every other.
+                file.unlink()
+                raise JobStopped(
+                    "the heads have lost some of this job's records, as when those come from a"
+                    " backup. Put back later ones. Or give the same command again: tasks that were"
+                    " done then run again, and may not give what they gave"
+                )
+
+
+def _note_in(link: Link) -> list[str]:
+    """Return the last run's name for the log, and its token."""
+    ready = link.ready()
+    return list(json.loads(ready.notes.get(_NOTE % ready.since, b"[]")))
+
+
+def _ended_elsewhere(job: undo.Job) -> Path:
+    """Return the file which says that a run with no ledger has committed the log in the note."""
+    name = xxhash.xxh3_64_hexdigest(os.fsencode(f"{job.directory} {job.title}"))
+    return embedded.home() / "committed" / name
+
+
+class Transaction:
+    def __init__(
+        self,
+        options: RunOptions,
+        job: undo.Job,
+        token: str | None,
+        title: str,
+        earlier: converting.Ledger | None,
+    ) -> None:
+        self.job, self._has_flags = job, options.has_flags
+        self._link: Link | None = None
+        self._length, self._version = 0, _version_of(options)
+        self._is_analysis = False
+        self._is_noted, self._noting = False, threading.Lock()
+        choice = undo.Choice(
+            keep=options.keep,
+            is_presumed=second_go.is_running(),
+            kept_paths=tuple(map(_unfollowed, options.kept_paths)),
+            undo=options.undo,
+            fresh=options.fresh,
+            moved_from=os.path.realpath(options.moved_from) if options.moved_from else None,
+        )
+        tempfile.gettempdir()  # It tries each candidate by writing a file there.
+        with self.refusing():
+            doubts = converting.convert(job, title, earlier, choice, print_notice)
+            self.run = undo.begin(
+                job,
+                version=self._version,
+                variables=_digest_of_variables(),
+                script=os.path.realpath(options.script) if options.script.name else "",
+                choice=choice,
+                exempt=_exempt(options, job.directory),
+                notify=print_notice,
+                expected=token,
+                is_resumable=options.is_resumable,
+            )
+            doubts.save(self.run.folder)
+            programs.install(self.run)
+        self.draft = second_go.Draft(self._has_missed)
+        untracked.listeners.append(self.run.exempt)
+        if not options.script.name and "IPython" in sys.modules:
+            self.run.set_uncalled(True)
+
+    @contextmanager
+    def refusing(self) -> Iterator[None]:
+        try:
+            with unwatched:
+                yield
+        except undo.Refused as refusal:
+            self._is_analysis |= isinstance(refusal, undo.Analysis)
+            is_hinted = "--" in str(refusal) and not self._has_flags
+            raise JobStopped(f"{refusal}{_WITHOUT_FLAGS * is_hinted}") from None
+
+    def join(self, link: Link) -> None:
+        """The job has started on a cluster."""
+        self._link = link
+        self.run.set_uncalled(False)
+        link.when_ready(lambda ready: self.run.exempt(ready.spool))
+        link.on_recorded = partial(self._keep_length, link)
+        listen(dict.fromkeys(("os.kill", "os.killpg"), lambda event: programs.saw_signal(*event)))
+        if self.run.has_changes:
+            self.before_change()
+
+    def _keep_length(self, link: Link, length: int) -> None:
+        if length > self._length:
+            self._length, text = length, f"{link.ready().job_id} {length:20}"
+            with suppress(OSError), undo.paused():
+                file = os.open(f"{self.run.folder}/{_LENGTH}", os.O_WRONLY | os.O_CREAT, 0o600)
+                with open(file, "w") as opened:
+                    opened.write(text)
+
+    def before_change(self) -> None:
+        if self._is_noted or not (link := self._link):
+            return
+        with self._noting:
+            if not self._is_noted:
+                note = self.job.title, self.run.token
+                link.note(_NOTE % link.ready().since, json.dumps(note).encode())
+                self._is_noted = True
+                _ended_elsewhere(self.job).unlink(missing_ok=True)
+
+    def before_leaving(self) -> None:
+        """The master is about to go, and the job is unfinished."""
+        if self.run.has_changes:
+            with suppress(JobStopped):
+                self.before_change()
+        self._link = None
+
+    def prepare_commit(self) -> None:
+        self._flush()
+        with self.refusing():
+            self.run.prepare_commit()
+            if self._link and self.run.has_changes:
+                self.before_change()
+                self.run.expect_commit()
+
+    def commit(self, *, leaves_job: bool = False) -> None:
+        """`leaves_job` says that the run had no cluster, where its job may still be unfinished."""
+        self._end(leaves_job=leaves_job)
+        with unwatched:
+            self.run.commit()
+            if work := self.run.others_work:
+                try:
+                    undo.reopen(self.job, self._version, work, print_notice)
+                except undo.Refused as refusal:  # Another status would have this job run again.
+                    where = os.path.commonpath([each.saved for each in work if each.saved] or "/")
+                    print_notice(f"some stay in {where} instead ({refusal.__cause__ or refusal})")
+
+    def end_without_job(self) -> None:
+        """A notebook has called no task. What it wrote stands, or else the last kernel's work."""
+        self._flush()
+        with self.refusing():
+            is_withdrawn = self.run.withdraw_if_idle()
+            self._end(leaves_job=True, is_open=is_withdrawn)
+            # Files that returned would be updated twice, when the cells are run again.
+            self.run.commit(at_exit=False, may_return=False)
+
+    def stop(self, error: BaseException | None, *, has_progressed: bool) -> None:
+        """The run ends with this, and leaves the job to be resumed."""
+        self._flush()
+        code = error.code if isinstance(error, SystemExit) else None
+        status, text = (code, "") if isinstance(code, int) else (None, str(code or ""))
+        if isinstance(error, Exception):
+            text = "".join(traceback.format_exception_only(error))
+        with self.refusing():
+            self.run.stop(status, has_progressed=has_progressed, error=text)
+
+    def repeat_if_analysis(self) -> None:
+        """The run has ended. What it did to an untracked path would be done twice."""
+        if self._is_analysis and self.draft.can_repeat() and not untracked.paths:
+            print_notice(
+                "this run looked for the stopped run's files and changed none of them, so it starts"
+                " again with those in place"
+            )
+            observer.detach()
+            with unwatched:
+                self.draft.repeat()
+
+    def _has_missed(self) -> bool | None:
+        with unwatched, suppress(OSError):
+            return None if untracked.paths else self.run.has_missed()
+        return None
+
+    def _end(self, *, leaves_job: bool, is_open: bool = False) -> None:
+        global current
+        with suppress(OSError), undo.paused(), unwatched:
+            if not leaves_job:
+                _ended_elsewhere(self.job).unlink()
+            elif self.run.is_resumed and not is_open:
+                _ended_elsewhere(self.job).parent.mkdir(parents=True, exist_ok=True)
+                _ended_elsewhere(self.job).touch()
+        untracked.listeners.remove(self.run.exempt)
+        self._link = current = None
+
+    def _flush(self) -> None:
+        if self.run.is_resumed:  # What this run has made is compared with what the last one left.
+            flush_open_files()
+
+
+def _unfollowed(path: Path) -> str:
+    whole = Path(os.path.abspath(path))
+    return str(whole.parent.resolve() / whole.name)
+
+
+def _exempt(options: RunOptions, directory: str) -> list[str]:
+    """Return the paths whose changes no resume undoes. The job's own folder is never one."""
+    own = "/dev/stdin", options.cluster, options.report, options.trace, options.graph
+    paths = [*installed_folders(), *cache_folders(), *(str(path) for path in own if path)]
+    real = {os.path.realpath(path) for path in paths} - {"/dev"}  # The observer tracks /dev/shm.
+    return [*untracked.paths, *(p for p in real if not f"{directory}/".startswith(p + "/"))]
+
+
+def _digest_of_variables() -> str:
+    """A batch job's shell adds the same folders to a path again, which makes no difference."""
+    ignored = ignored_variables(os.environb, ())
+    counted = sorted(name for name in os.environ if not ignored.fullmatch(name))
+    values = [(name, *dict.fromkeys(os.environ[name].split(":"))) for name in counted]
+    return xxhash.xxh3_64_hexdigest(ascii(values).encode())
+
+
+def _version_of(options: RunOptions) -> str:
+    """Return a digest that changes when the user edits the script, or its arguments."""
+    text: object = ""
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        if options.script.name:
+            text = options.script.read_bytes()
+        elif (options.job or "").endswith(".ipynb"):
+            cells = json.loads(Path(options.job or "").read_bytes())["cells"]
+            text = [cell["source"] for cell in cells if cell["cell_type"] == "code"]
+    arguments = sys.argv[1:] if "pytest" in sys.modules else options.arguments
+    return xxhash.xxh3_64_hexdigest(ascii((text, arguments)).encode())

@@ -1,0 +1,416 @@
+"""What a path held when a task was called, once all earlier tasks have retired.
+
+That is what the disk has, but for two things. Declared writes may be pending. And the script has
+run ahead, so whatever it is about to change while tasks are unsettled is noted first.
+"""
+
+import sys
+import time
+from collections import OrderedDict, deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from itertools import takewhile
+from os import pread
+from stat import S_ISDIR
+from typing import NamedTuple
+
+from tessel.client.link import Link
+from tessel.paths.dates import this_run
+from tessel.paths.disk import Disk
+from tessel.paths.history import History, Left, notes_in
+from tessel.paths.hooks import unwatched
+from tessel.paths.merge import is_folder
+from tessel.paths.names import parents
+from tessel.paths.probes import exists
+from tessel.paths.table import Entry, Table
+from tessel.paths.undeclared.locks import Locks
+from tessel.protocol.script import TOO_LARGE
+from tessel.system import reading
+from tessel.trees import sights, tree
+from tessel.trees.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
+from tessel.trees.tree import Tree
+
+_MAX_CHANGES, _MAX_KEPT_BYTES = 200_000, 64 * 2**20
+_GLANCE_SECONDS, _MAX_GLANCES = 0.001, 30_000
+_BEGAN = "times-from"  # The key of a note: the start of the first run to read its own file's time.
+_EMPTY_BYTES = 4096  # No version that holds nothing is larger.
+
+
+class Held(NamedTuple):
+    """What is or was at a path. UNSTEADY if that is not known."""
+
+    sight: Sight
+    place: str | None = None  #: Where the disk has it,
+    content: Tree | None = None  #: or else, if it has been kept, a tree that does,
+    part: str = ""  #: and where.
+    is_declared: bool = False  #: Whether it is an earlier task's declared output.
+    mtime_ns: int | None = None  #: Of content that has been kept.
+
+
+class Change(NamedTuple):
+    ticket: int  #: The next one, when it was made.
+    old: Held
+    line: str  #: The script's. Empty if it is a declared write that reached the disk.
+    #: If there may have been no change after all: the file as it was.
+    unless: sights.Identity | None = None
+    is_sure: bool = True
+    #: The next ticket when its thread began. Calls from then on may have been waiting for it.
+    follows: int = sys.maxsize
+
+
+@dataclass
+class _Inside:
+    folder: str
+
+    def __contains__(self, path: object) -> bool:
+        return isinstance(path, str) and path.startswith(self.folder + "/")
+
+
+class Past:
+    """Its users hold the disk's lock."""
+
+    def __init__(self, link: Link, table: Table, disk: Disk, history: History) -> None:
+        self._link, self._table, self._disk, self._history = link, table, disk, history
+        self.viewer, self.locks = sights.Viewer(), Locks(link)
+        self._changes: dict[str, deque[Change]] = {}
+        self._changed_in: dict[str, set[str]] = {}  # Paths, by folder.
+        self._order: deque[tuple[int, str, int]] = deque()  # Each change's ticket, path and bytes.
+        self._kept_bytes = 0
+        # Files that may change unannounced: as they last were, and the line that opened them.
+        self._watched: dict[str, tuple[sights.Identity | None, str]] = {}
+        self.asked_for: set[str] = set()  #: Those of them that a task has used.
+        self._has_noted_start = False
+        self.reused: set[str] = set()  #: Undeclared files that this run wrote, and then overwrote.
+        self.fetches = 0  #: Of declared versions.
+        # Paths that were pending, and folders above them: the next ticket when that ended.
+        self._were_pending: OrderedDict[str, int] = OrderedDict()
+        self._were_above: OrderedDict[str, int] = OrderedDict()
+        # Folders that outputs will bring, by their parents: the ticket of the first such output.
+        self._brought: dict[str, dict[str, int]] = {}
+        self._bringing: deque[tuple[int, str, str]] = deque()  # The same, oldest first.
+        table.before_adding, table.before_removal = self._begin_pending, self._end_pending
+
+    @property
+    def crowding(self) -> int:
+        """A ticket to wait for before more is noted, or 0."""
+        return self._order[_MAX_CHANGES // 2][0] - 1 if len(self._order) > _MAX_CHANGES else 0
+
+    def before_change(
+        self, path: str, line: str, *, is_sure: bool = True, follows: int = sys.maxsize
+    ) -> None:
+        """The script is about to change a path."""
+        self.stop_watching(path, ticket := self._link.next_ticket)
+        last, unless = (self._changes.get(path) or [None])[-1], sights.identity_of(path)
+        if last and not last.is_sure and last.unless == unless:
+            self._changes[path].pop()  # Nothing came of it.
+            self._add(
+                path, last._replace(ticket=ticket, line=line, is_sure=is_sure, follows=follows)
+            )
+        elif not last or last.ticket < ticket:
+            self._add(path, Change(ticket, self._keep(path), line, unless, is_sure, follows))
+
+    def may_be_awaited(self, path: str, ticket: int) -> bool:
+        """Whether only threads that ran beside a call have changed a path since."""
+        changes = self.later(path, ticket) if path in self._changes else []
+        return bool(changes) and all(change.follows <= ticket for change in changes)
+
+    def date_back(self, path: str, ticket: int) -> None:
+        """A task has waited for those changes, so they came before all later calls."""
+        self._changes[path] = deque(each for each in self._changes[path] if each.ticket <= ticket)
+
+    def await_entry(self, ticket: int) -> None:
+        """Wait until a call's outputs are in the table. Do not hold the disk's lock."""
+        for _ in range(_MAX_GLANCES):  # The call may have raised before that.
+            if self._history.entered >= ticket:
+                break
+            time.sleep(_GLANCE_SECONDS)
+
+    def watch(self, path: str, ticket: int, line: str) -> None:
+        """If an open file has changed since last time, earlier calls should have seen another."""
+        is_pending = self._table.covers(path)
+        if not is_pending and self._watched.get(path) != (sights.identity_of(path), line):
+            with self._disk.lock:
+                self.stop_watching(path, ticket)
+                self._watched[path] = sights.identity_of(path), line
+
+    def stop_watching(self, path: str, ticket: int) -> None:
+        if change := self._unannounced(path, ticket):
+            changes = self._changes.get(path)
+            if changes and changes[-1]._replace(ticket=ticket) == change:
+                changes[-1] = change
+            elif self._link.settled < ticket:
+                self._add(path, change)
+        self._watched.pop(path, None)
+
+    def saw_task_write(self, path: str) -> None:
+        """The change must not be taken for one that the script may have made."""
+        if (changes := self._changes.get(path)) and not changes[-1].is_sure:
+            changes.pop()
+        if path in self._watched:
+            self._watched[path] = sights.identity_of(path), self._watched[path][1]
+
+    def before_publishing(self, path: str, entry: Entry) -> None:
+        """A pending path is about to reach the disk."""
+        if self._link.settled < entry.first:
+            old = self._keep(self._disk.old_content(path))
+            self._add(path, Change(entry.first, Held(UNSTEADY) if old.sight == FOLDER else old, ""))
+        if self._link.settled < entry.ticket != entry.first:
+            self._add(path, Change(entry.ticket, Held(UNSTEADY, is_declared=True), ""))
+
+    def before_bringing(self, path: str, ticket: int) -> None:
+        """A task's output is about to reach the disk, and needs the folders above it."""
+        for folder in parents(path):
+            siblings = self._brought.get(above := folder.rpartition("/")[0], {})
+            if not exists(folder):  # Any earlier output that was to bring it is no file, or waits.
+                self._bring(above, folder, ticket)
+            elif folder not in siblings:
+                break
+            elif ticket < siblings[folder]:
+                self._bring(above, folder, ticket)
+
+    def saw_folder_made(self, path: str) -> None:
+        """A retiring task has made a folder, so it was there when the script came to make it."""
+        self._brought.get(path.rpartition("/")[0], {}).pop(path, None)
+        if changes := self._changes.get(path):
+            sure = (each for each in changes if each.is_sure)
+            self._changes[path] = deque(each._replace(old=Held(FOLDER)) for each in sure)
+
+    def later(self, path: str, ticket: int) -> list[Change]:
+        """Return the changes to a path since a task was called."""
+        changes = [change for change in self._changes.get(path, ()) if change.ticket > ticket]
+        if changes and not changes[-1].is_sure and changes[-1].unless == sights.identity_of(path):
+            changes.pop()
+        if path in self._watched:
+            self.asked_for.add(path)
+            changes += filter(None, [self._unannounced(path, self._link.next_ticket)])
+        return changes
+
+    def rewritten_since(self, ticket: int) -> Iterator[tuple[str, str]]:
+        """Yield the `reused` files that have not only grown since a call, and by which lines."""
+        for path in sorted(self.reused):
+            for change in self.later(path, ticket)[:1]:
+                old, now = change.old, self.now(path).sight
+                if old.sight.shape is now.shape is Shape.FILE and old.sight != now:
+                    item = old.content and old.content.item("")
+                    with reading.opened(path) as file:
+                        if not item or pread(file, old.sight.size, 0) != bytes(item[1]):
+                            yield path, change.line
+
+    def may_have_moved(self, path: str, ticket: int) -> bool:
+        """Whether a declared write may have changed the disk at a path since a task was called."""
+        if path in self._table.below or self._table.covers(path):
+            return True
+        ends = (self._were_pending.get(step, 0) for step in (path, *parents(path)))
+        return max(self._were_above.get(path, 0), *ends) > ticket
+
+    def at(self, path: str, ticket: int) -> Held:
+        held = self._at(path, ticket)
+        absorbed = self._history.absorbed_since(ticket, path) if held.sight == MISSING else ()
+        if any(self.at(each, ticket).sight != MISSING for each in absorbed):
+            return Held(FOLDER, is_declared=True)
+        is_later = self._brought.get(path.rpartition("/")[0], {}).get(path, 0) > ticket
+        if held.sight == FOLDER and is_later:
+            is_needed = self._was_needed(path, ticket)
+            return Held(FOLDER, is_declared=True) if is_needed else Held(MISSING)
+        return held
+
+    def _at(self, path: str, ticket: int) -> Held:
+        if not (self._changes or self._watched or self._table.entries or self._history.absorbed):
+            return self.now(path)
+        steps = path, *parents(path)
+        for step in steps:
+            old = changes[0].old if (changes := self.later(step, ticket)) else None
+            if old and old.is_declared:
+                return self._declared(steps, ticket) or old
+            if old and (step == path or old.sight in (MISSING, UNSTEADY)):
+                return old
+        if pending := self._table.above(path):
+            place = self._disk.old_content(pending[-1]) + path[len(pending[-1]) :]
+            return self._declared(steps, ticket) or self.now(place)
+        if self._were_pending.get(path, 0) > ticket and (known := self._declared(steps, ticket)):
+            return known  # A folder's write has replaced it, and is about to be entered.
+        held = self.now(path)
+        inside = self._table.inside(path) if held.sight == MISSING else ()
+        if any(self._needed_folder(each, ticket) for each in inside):
+            return Held(FOLDER, is_declared=True)
+        return held
+
+    def saw_time(self, time_ns: int) -> None:
+        """A task has read a file's time."""
+        if not self._has_noted_start and time_ns in (times := this_run()):
+            self._has_noted_start = True
+            if not self._link.has_earlier_note(_BEGAN):
+                self._link.note(_BEGAN, b"%d" % times.start)
+
+    def is_written_in_each_run(self, then_ns: int, now_ns: int) -> bool:
+        """Take a file's times in an earlier run and in this one. Both may just read the clock."""
+        began = self._link.ready().notes.get(_BEGAN)
+        return began is not None and then_ns >= int(began) and now_ns in this_run()
+
+    def is_first_write(self, path: str, ticket: int) -> bool:
+        """Whether a task's declared write replaces what is on disk, and not another task's."""
+        return self._table.above(path) == [path] and self._table.entries[path].first == ticket
+
+    def learn(self, ticket: int, report: bytes) -> None:
+        """Take what a task left at its declared paths, before it has settled."""
+        for kind, subject in notes_in(report):
+            if kind == "left":
+                self._history.note_left(ticket, *subject)
+
+    def knows_replaced(self, path: str, ticket: int) -> bool:
+        """Whether `replaced` can tell yet."""
+        version = self._history.replaced_by(ticket, path)
+        return version < self._link.settled or version in self._history.left
+
+    def replaced(self, path: str, ticket: int) -> Left | None:
+        """Return what the last task to declare a write before this one left, if that is known."""
+        return self._history.left.get(self._history.replaced_by(ticket, path))
+
+    def replaces_nothing(self, path: str, ticket: int) -> bool:
+        return (left := self.replaced(path, ticket)) is not None and not left.mode
+
+    def replaces_more(self, path: str, ticket: int, size: int) -> bool:
+        """Whether that task may have left more bytes. A worker knows the size of a file on disk."""
+        if left := self.replaced(path, ticket):
+            return left.size > size
+        return not size or bool(self._history.replaced_by(ticket, path))
+
+    def stand_in(self, left: Left) -> Held:
+        """Return a file for a task that uses none of its bytes."""
+        content = Tree(tree.pack_one(left.mode, bytes(bool(left.size))))
+        return Held(sights.in_tree(content), None, content, "", True)
+
+    def is_settled(self, path: str) -> bool:
+        """Whether `at` gives the same for every task."""
+        steps = path, *parents(path)
+        is_pending = path in self._table.below or self._table.covers(path)
+        is_pending |= path in self._brought.get(path.rpartition("/")[0], ())
+        return not (is_pending or path in self._watched) and self._changes.keys().isdisjoint(steps)
+
+    def now(self, place: str) -> Held:
+        return Held(self.viewer.sight(place, sights.status_of(place)), place)
+
+    def names_in(self, folder: str, held: Held) -> set[str]:
+        """Return the names in a folder, of which only the `unsettled` may have been otherwise."""
+        if held.content is not None:
+            return held.content.names_in(held.part)
+        return sights.names_in(held.place or folder)
+
+    def changed_inside(self, folder: str) -> list[str]:
+        if not is_folder(folder):
+            return []
+        return [path for path in self._changes if path.startswith(folder + "/")]
+
+    def unsettled(self, folder: str) -> set[str]:
+        """Return the paths in a folder for which `at` may not give what the disk has."""
+        pending = self._table.below.get(folder, {}).copy()
+        brought = self._brought.get(folder, {}).copy()
+        absorbed = self._history.absorbed_since(self._link.settled, folder)
+        return {*self._changed_in.get(folder, ()), *pending, *brought, *absorbed}
+
+    def _begin_pending(self, path: str, entry: Entry) -> None:
+        if path in self._watched:  # From now on, what changes there is no doing of the script's.
+            with self._disk.lock, unwatched:
+                self.stop_watching(path, entry.ticket)
+        brought, settled, below = self._brought, self._link.settled, self._table.below
+        if path.rpartition("/")[0] in below or settled >= entry.ticket or self._table.covers(path):
+            return
+        while self._bringing and self._bringing[0][0] <= settled:
+            ticket, above, folder = self._bringing.popleft()
+            if (siblings := brought.get(above, {})).get(folder) == ticket:
+                siblings.pop(folder, None)
+            if not siblings:
+                brought.pop(above, None)
+        for folder in takewhile(lambda each: not (each in below or exists(each)), parents(path)):
+            self._bring(folder.rpartition("/")[0], folder, entry.ticket)
+
+    def _bring(self, above: str, folder: str, ticket: int) -> None:
+        self._brought.setdefault(above, {})[folder] = ticket
+        self._bringing.append((ticket, above, folder))
+
+    def _end_pending(self, path: str) -> None:
+        ticket, settled = self._link.next_ticket, self._link.settled
+        for ends, paths in (self._were_pending, [path]), (self._were_above, parents(path)):
+            while ends and next(iter(ends.values())) <= settled:
+                ends.popitem(last=False)
+            for each in paths if settled < ticket else ():
+                ends[each] = ticket
+                ends.move_to_end(each)
+
+    def _unannounced(self, path: str, ticket: int) -> Change | None:
+        if (watched := self._watched.get(path)) and watched[0] != sights.identity_of(path):
+            return Change(ticket, Held(UNSTEADY), f"some line after {watched[1]}")
+        return None
+
+    def _declared(self, steps: tuple[str, ...], ticket: int) -> Held | None:
+        """Return a path's part of the newest declared version that is older than a task."""
+        entries = [(self._table.entries.get(step), step) for step in steps]
+        live = [(entry.version, step) for entry, step in entries if entry]
+        live += self._history.replaced_after(ticket, steps)
+        for version, step in sorted((pair for pair in live if pair[0] < ticket), reverse=True):
+            self.fetches += 1
+            (value,) = self._link.fetch([version], partial=True, early=True)
+            if isinstance(value, bytes | memoryview):  # Or else its task failed, and left nothing.
+                content, part = Tree(value), steps[0][len(step) :]
+                return Held(sights.in_tree(content, part), None, content, part, True)
+        return None
+
+    def _needed_folder(self, path: str, ticket: int) -> bool:
+        """Whether a task before this one left anything at a pending path, if only for a time."""
+        if (entry := self._table.entries.get(path)) is None or entry.first >= ticket:
+            return False
+        versions = {entry.version, *dict(self._history.replaced_after(entry.first, [path]))}
+        return self._last_needs_folder(filter(ticket.__gt__, versions))
+
+    def _was_needed(self, folder: str, ticket: int) -> bool:
+        """The same for all in a folder that has not reached the disk as it was then."""
+        if any(self._needed_folder(each, ticket) for each in self._table.inside(folder)):
+            return True
+        replaced = self._history.replaced_after(ticket, _Inside(folder))
+        return any(self._last_needs_folder([each]) for each, _ in replaced if each < ticket)
+
+    def _last_needs_folder(self, versions: Iterable[int]) -> bool:
+        for version in sorted(versions, reverse=True):
+            (value,) = self._link.fetch([version], partial=True, early=True, most=_EMPTY_BYTES)
+            if isinstance(value, bytes | memoryview):  # Or else its task failed.
+                return value == TOO_LARGE or Tree(value).needs_folder
+        return False
+
+    def _keep(self, place: str) -> Held:
+        status = sights.status_of(place)
+        is_small = status and not S_ISDIR(status.st_mode) and status.st_size <= SMALL_FILE_BYTES
+        sight = self.viewer.sight(place, status)
+        has_room = self._kept_bytes < _MAX_KEPT_BYTES
+        if (
+            status
+            and is_small
+            and has_room
+            and sight.digest
+            and sight.shape in (Shape.FILE, Shape.LINK)
+        ):
+            return Held(
+                sight, None, Tree(b"".join(tree.Packed(place))), mtime_ns=status.st_mtime_ns
+            )
+        return Held(sight)
+
+    def _add(self, path: str, change: Change) -> None:
+        self._forget_old()
+        self._changes.setdefault(path, deque()).append(change)
+        self._changed_in.setdefault(path.rpartition("/")[0], set()).add(path)
+        size = change.old.sight.size if change.old.content else 0
+        self._order.append((change.ticket, path, size))
+        self._kept_bytes += size
+
+    def _forget_old(self) -> None:
+        settled = self._link.settled
+        while self._order and self._order[0][0] <= settled:
+            _, path, size = self._order.popleft()
+            self._kept_bytes -= size
+            changes = self._changes.get(path, deque())
+            while changes and changes[0].ticket <= settled:
+                changes.popleft()
+            if not changes and self._changes.pop(path, None) is not None:
+                self.reused.discard(path)
+                (siblings := self._changed_in[folder := path.rpartition("/")[0]]).remove(path)
+                if not siblings:
+                    del self._changed_in[folder]

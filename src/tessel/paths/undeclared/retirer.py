@@ -1,0 +1,283 @@
+"""Retiring tasks in program order.
+
+Tasks that used no undeclared file settle as their reports arrive. One that did, and all behind it,
+wait here for a thread that checks its reads and makes its writes. Only then do they settle, so
+nothing that they printed or raised has been seen, and the master has withheld their results.
+"""
+
+import os
+import threading
+from collections import deque
+from collections.abc import Callable
+from functools import cached_property
+from itertools import islice
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from tessel.client.link import JobStopped, Link
+from tessel.client.threads import is_own_thread
+from tessel.paths.disk import Disk
+from tessel.paths.undeclared.checks import Checker, Settled, Stale, Written
+from tessel.paths.undeclared.gifts import Gifts
+from tessel.paths.undeclared.hints import Hints
+from tessel.paths.undeclared.keepers import Keepers, keeping_of
+from tessel.paths.undeclared.old_folders import OldFolders
+from tessel.paths.undeclared.past import Past
+from tessel.paths.undeclared.writes import Writes
+from tessel.protocol.script import MAX_USES_BYTES, Distrust, Report, Retired, Untrack
+from tessel.protocol.tags import WROTE, tag_of
+from tessel.values import untracked
+from tessel.values.report import read_report
+from tessel.values.uses import Uses
+
+if TYPE_CHECKING:
+    from tessel.objects.sharing.defaults import Defaults
+    from tessel.script.residue.judge import Judge
+
+# The script's changes to files wait for a batch. Each large ticket in it holds a descriptor.
+_BATCH_TASKS, _BATCH_FETCHES, _BATCH_BYTES = 1024, 64, 256 * 2**20
+_AHEAD_TASKS, _AHEAD_FETCHES, _AHEAD_BYTES = 32768, 128, 2**30
+
+
+class Retirer:
+    def __init__(
+        self,
+        link: Link,
+        disk: Disk,
+        past: Past,
+        written: Written,
+        hints: Hints,
+        gifts: Gifts,
+        writes: Writes,
+        settle: Callable[[int, list[Report]], None],
+    ) -> None:
+        """`settle` takes the fields of a `Progress`."""
+        self._link, self._disk, self._past, self._written = link, disk, past, written
+        self._hints, self._gifts, self._writes, self._settle = hints, gifts, writes, settle
+        self._process, self._keepers = os.getpid(), Keepers(link)
+        self._queue: deque[Settled] = deque()
+        self._reported = 1  # The queue has the reports of all tasks before this ticket.
+        self._is_busy = self._is_closed = False
+        self._changed = threading.Condition()
+        self._thread = threading.Thread(target=self._run, name="tessel-retire", daemon=True)
+        # Failed tasks that the script may not get past. No later task's writes are made meanwhile.
+        self._failures: deque[int] = deque()
+        self._caught: set[int] = set()
+        self._survived: set[int] = set()
+        self._distrusted: set[int] = set()  # Sites.
+        self._waited_past = 0  # A ticket.
+        self.behind = 0  #: The failure that is holding writes back, if any.
+        self.judge: Judge  #: Of what tasks leave in their process. It comes with the first call.
+        self.is_void: Callable[[int], bool] = lambda _: False  #: See `Failures.is_void`.
+        self.defaults: Defaults  #: Likewise, of the keys that their look-ups add.
+        untracked.listeners.append(self._untrack)
+        for path in untracked.paths:
+            self._untrack(path)
+
+    def defers(self, settled: int, reports: list[Report]) -> bool:
+        """Take a `Progress`, unless it can settle at once."""
+        with self._changed:
+            self._reported = settled
+            if not self._is_busy and not any(report.uses or report.crash for report in reports):
+                self._failures += (report.ticket for report in reports if report.failed)
+                return False
+            self._queue += map(Settled, reports)
+            self._is_busy = True
+            if self._thread.ident is None:
+                self._thread.start()
+            self._changed.notify()
+            return True
+
+    def caught(self, ticket: int) -> None:
+        """The script has seen a failure, which may yet end it."""
+        self._caught.add(ticket)
+
+    def before_waiting(self, version: int, is_fetch: bool) -> None:
+        """The script has got past the failures that it saw. A fetch can raise any other."""
+        if is_own_thread():
+            return
+        with self._changed:
+            self._waited_past = max(self._waited_past, 0 if is_fetch else version)
+            while self._caught:
+                self._survived.add(self._caught.pop())
+            if self.behind and self._failure() != self.behind:
+                self.behind = 0
+                self._link.tell(Retired(self._link.settled))
+                self._changed.notify()
+
+    def later_reports(self) -> list[Report]:
+        """Return those that wait behind the task whose turn it is, with their tickets' data."""
+        with self._changed:
+            rest = self._first(_AHEAD_TASKS, _AHEAD_FETCHES, _AHEAD_BYTES)[1:]
+        self._load(rest)
+        return [task.report for task in rest if task.uses is not None]
+
+    def close(self) -> None:
+        with self._changed:
+            self._is_closed = True
+            untracked.listeners.remove(self._untrack)
+            self._changed.notify()
+        if self._thread.ident is not None:
+            with self._disk.lock:  # A batch that is being written ends first.
+                pass
+
+    def _untrack(self, path: str) -> None:
+        if os.getpid() == self._process:
+            self._link.tell(Untrack(os.fsencode(path)))
+
+    def _failure(self) -> int:
+        failures = self._failures
+        while failures and (failures[0] < self._waited_past or failures[0] in self._survived):
+            self._survived.discard(failures.popleft())
+        return failures[0] if failures else 0
+
+    def _run(self) -> None:
+        try:
+            while (batch := self._next_batch()) is not None:
+                self._retire(batch)
+        except (JobStopped, RuntimeError) as error:
+            self._link.stop(str(error))
+        except BaseException as error:
+            self._link.stop(f"a task's undeclared files could not be checked or written: {error!r}")
+            if not isinstance(error, OSError):
+                raise
+
+    def _next_batch(self) -> list[Settled] | None:
+        with self._changed:
+            while not self._is_closed:
+                if self._is_busy and not self.behind:
+                    if (batch := self._before_failure()) or not self._queue:
+                        return batch
+                    self.behind = self._failure()
+                    self._link.tell(Retired(self._link.settled, self.behind))
+                    self._link.settle(self._link.settled)  # Somebody may be waiting for this.
+                self._changed.wait()
+        return None
+
+    def _before_failure(self) -> list[Settled]:
+        batch, has_failed = [], bool(self._failure())
+        for task in self._first(_BATCH_TASKS, _BATCH_FETCHES, _BATCH_BYTES):
+            if has_failed and tag_of(task.report.uses) & WROTE:
+                break
+            batch.append(task)
+            has_failed |= task.report.failed
+        return batch
+
+    def _first(self, count: int, fetches: int, room: int) -> list[Settled]:
+        tasks = []
+        for task in islice(self._queue, count):
+            tasks.append(task)
+            if task.report.uses > MAX_USES_BYTES:
+                fetches, room = fetches - 1, room - task.report.uses
+                if fetches <= 0 or room <= 0:
+                    break
+        return tasks
+
+    def _retire(self, batch: list[Settled]) -> None:
+        self._load(batch)
+        replacing = [t for t in batch if t.uses and any(read.old for read in t.uses.reads)]
+        for task in batch if replacing else ():
+            self._past.learn(task.report.ticket, task.report.data)
+        if replacing:
+            self._past.await_entry(replacing[-1].report.ticket)
+        with self._disk.lock:
+            if self._is_closed:
+                return
+            count, stale = self._check(batch)
+            self._writes.make(batch[:count])
+        reports = [task.report for task in batch[:count]]
+        with self._changed:
+            for _ in reports:
+                self._queue.popleft()
+            self._failures += (report.ticket for report in reports if report.failed)
+            settled = self._queue[0].report.ticket if self._queue else self._reported
+        self._gifts.forget_before(settled)
+        self._settle(settled, reports)
+        with self._changed:
+            self._link.settle(settled)
+            self.judge.starts.send_retired(settled)
+            self._is_busy = bool(self._queue) or self._reported > settled
+        if stale:
+            self._redo(stale)
+        elif self.judge.starts.takes_back:
+            self.judge.starts.send_redo()
+            self._go_back_to(settled)
+
+    @cached_property
+    def _old_folders(self) -> OldFolders:
+        return OldFolders(self._link.ready().notes)
+
+    def _check(self, batch: list[Settled]) -> tuple[int, list[Stale]]:
+        """Return how many tasks can retire together, and what the next one read that is stale."""
+        checker = Checker(self._past, self._written, self._keepers)
+        for count, task in enumerate(batch):
+            if self.is_void(task.report.ticket):
+                task.uses = Uses()
+                continue
+            if task.report.crash and not self.judge.accepts_crash(task.report):
+                return count, []
+            if task.uses is None:
+                continue
+            if not checker.can_tell(task):
+                return count, []
+            self._old_folders.refuse(
+                use.path for uses in (task.uses.reads, task.uses.writes) for use in uses
+            )
+            for read in task.uses.reads:
+                self._disk.run.saw(read.path, listed=read.is_listing)
+            fetches, stale = self._past.fetches, checker.stale_reads(task)
+            if self._past.fetches > fetches and task.report.site not in self._distrusted:
+                self._distrusted.add(task.report.site)
+                self._link.tell(Distrust(task.report.site))
+            if stale:
+                if count:  # What it is given, or let off, depends on all before it being on disk.
+                    return count, []
+                if stale := self._gifts.standing(task, stale):
+                    return 0, stale
+            if doubts := checker.doubts(task):
+                return count, [] if count else doubts
+            for read in task.uses.reads:
+                if read.program:
+                    self._gifts.note_unfollowed(task.report, read.program)
+            content = read_report(task.report.data)
+            residue, keys = content.residue, content.defaults
+            if keys and not self.defaults.accepts(task.report, keys, self.judge.starts):
+                return count, []
+            if residue and not self.judge.accepts(task.report, residue):
+                return count, []
+            if keys:
+                self.defaults.retire(task.report, keys)
+            self._keepers.retire(keeping_of(task.uses))
+            if task.uses.writes:
+                self._hints.saw_writer()
+                checker.add_writes(task)
+        return len(batch), []
+
+    def _redo(self, stale: list[Stale]) -> None:
+        with self._changed:
+            first, *rest = self._first(_AHEAD_TASKS, _AHEAD_FETCHES, _AHEAD_BYTES)
+        self._load(rest)
+        with self._disk.lock:
+            self._gifts.plan(first, stale, rest, Checker(self._past, self._written, self._keepers))
+        self._gifts.send()
+        self._go_back_to(first.report.ticket)
+
+    def _go_back_to(self, ticket: int) -> None:
+        with self._changed:
+            self._queue.clear()
+            self._reported, self._is_busy = ticket, False
+            self._link.tell(Retired(ticket))
+
+    def _load(self, tasks: list[Settled]) -> None:
+        tasks = [task for task in tasks if task.report.uses and task.uses is None]
+        large = [task.report.ticket for task in tasks if not task.report.data]
+        fetched = iter(self._link.fetch(large, partial=True, early=True) if large else ())
+        for task in tasks:
+            data = task.report.data or next(fetched)
+            task.uses, report = Uses.load(b"" if isinstance(data, Report) else data)
+            task.report = msgspec.structs.replace(task.report, data=report)
+            self._keepers.learn(keeping_of(task.uses))
+            if untracked.paths:
+                reads = task.uses.reads
+                reads[:] = [r for r in reads if r.keeping or not untracked.is_untracked(r.path)]

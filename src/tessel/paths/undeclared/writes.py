@@ -1,0 +1,256 @@
+"""Making the undeclared writes of retiring tasks."""
+
+import os
+import shutil
+import tempfile
+from contextlib import ExitStack, suppress
+from itertools import groupby
+from os import utime  # By name, because the one in `os` gets wrapped.
+from stat import S_IMODE, S_IWUSR
+from typing import NamedTuple
+
+from tessel.client.link import JobStopped
+from tessel.paths.dates import Dates
+from tessel.paths.disk import Disk
+from tessel.paths.merge import is_folder
+from tessel.paths.names import Names, shown
+from tessel.paths.placing import Layer
+from tessel.paths.probes import opened
+from tessel.paths.table import Table
+from tessel.paths.twins import Twins, changed_by
+from tessel.paths.undeclared import live_databases
+from tessel.paths.undeclared.checks import Settled, Written, restamps, touches
+from tessel.paths.undeclared.looks import Looks
+from tessel.paths.undeclared.past import Past
+from tessel.protocol.script import Report
+from tessel.system import reading
+from tessel.trees import sights, tree
+from tessel.trees.sights import MISSING
+from tessel.trees.tree import Packed, Tree
+from tessel.usercode.sites import Sites
+from tessel.values.uses import Deed, Write
+
+_LARGEST_DATED_BYTES = 64 * 2**20
+
+
+class _Step(NamedTuple):
+    report: Report
+    write: Write
+    contents: list[Tree]  #: Several appends to one file are made together.
+    later: int  #: How many more writes its task has.
+
+
+class Writes:
+    """Its users hold the disk's lock."""
+
+    def __init__(
+        self,
+        disk: Disk,
+        table: Table,
+        names: Names,
+        dates: Dates,
+        past: Past,
+        looks: Looks,
+        written: Written,
+        sites: Sites,
+        twins: Twins,
+    ) -> None:
+        self._twins = twins
+        self._disk, self._table, self._names, self._dates = disk, table, names, dates
+        self._past, self._looks, self._written, self._sites = past, looks, written, sites
+        self._ranks = 1  # The most writes that a task of this batch has.
+        self._protected: set[str] = set()  # Folders that tasks have made, and then protected.
+
+    def make(self, tasks: list[Settled]) -> None:
+        for task in tasks:
+            self._refuse_if_aliased(task)
+            for names in (
+                (read.twins for read in task.uses.reads if read.twins) if task.uses else ()
+            ):
+                self._twins.add(task.report.ticket, self._call(task.report), names)
+        steps = self._without_live_databases(self._steps(tasks), tasks)
+        if not steps:
+            return
+        for step in steps:
+            self._refuse_if_overtaken(step)
+        tickets = {step.write.path: step.report.ticket for step in steps}
+        self._ranks = 1 + max(step.later for step in steps)
+        self._dates.reach(tickets, [step.report.ticket for step in steps], self._ranks)
+        modes = self._folder_modes(steps)
+        around = self._protected.intersection(os.path.dirname(step.write.path) for step in steps)
+        with self._disk.publishing():
+            with opened(*around):
+                for ticket, its_steps in groupby(steps, lambda step: step.report.ticket):
+                    with self._disk.acting_for(ticket):
+                        self._make_all(list(its_steps))
+            for folder in filter(is_folder, modes):
+                os.chmod(folder, S_IMODE(os.lstat(folder).st_mode) & ~S_IWUSR | modes[folder])
+        if any(step.write.sight.shape is sights.Shape.LINK for step in steps):
+            self._names.forget()
+
+    def _folder_modes(self, steps: list[_Step]) -> dict[str, int]:
+        """Return the owner's write bit for those folders that may lack it once they are filled."""
+        modes = {}
+        for step in steps:
+            if step.write.deed is Deed.MAKE_FOLDER:
+                path, bit = step.write.path, step.contents[0].items[0][1] & S_IWUSR
+                if not bit or path in self._protected:
+                    self._protected.add(path)
+                    modes[path] = bit
+        return modes
+
+    def _without_live_databases(self, steps: list[_Step], tasks: list[Settled]) -> list[_Step]:
+        """Make the steps for those, and return the others."""
+        writers = [task.uses for task in tasks if task.uses and task.uses.writes]
+        if not (live := live_databases.among(writers) if reading.may_hold_locks else None):
+            return steps
+        lasts = {live_databases.database_of(step.write.path): step for step in steps}
+        for path in live:
+            with self._disk.publishing():
+                if live_databases.update(path, writers):
+                    self._past.saw_task_write(path)
+                    self._record(lasts[path], [path, path + "-wal"], is_new_or_gone=False)
+        return [step for step in steps if live_databases.database_of(step.write.path) not in live]
+
+    def _steps(self, tasks: list[Settled]) -> list[_Step]:
+        steps, appending = [], dict[bytes, _Step]()
+        for task in tasks:
+            for index, write in enumerate(task.uses.writes) if task.uses else ():
+                assert task.uses is not None
+                content = task.uses.content(index)
+                if write.deed is Deed.APPEND and write.name in appending:
+                    appending[write.name].contents.append(content)
+                    continue
+                steps.append(
+                    _Step(task.report, write, [content], len(task.uses.writes) - index - 1)
+                )
+                if write.deed is Deed.APPEND:
+                    appending[write.name] = steps[-1]
+                elif write.deed is Deed.REMOVE:
+                    appending.clear()
+                else:
+                    appending.pop(write.name, None)
+        return steps
+
+    def _refuse_if_aliased(self, task: Settled) -> None:
+        """A task does not find its change to a declared file under an undeclared name of that."""
+        reads = task.uses.reads if task.uses else ()
+        files = [
+            read.path for read in reads if read.sight.shape is sights.Shape.FILE and not read.old
+        ]
+        for changed in changed_by(task.report.data) if files else ():
+            if (status := sights.status_of(changed)) and status.st_nlink > 1:
+                for path in files:
+                    if path != changed and sights.identity_of(path) == sights.identity(status):
+                        raise JobStopped(
+                            f"{self._call(task.report)} changed {shown(changed)} and used"
+                            f" {shown(path)}, which are one file by a hard link; declare both"
+                        )
+
+    def _refuse_if_overtaken(self, step: _Step) -> None:
+        """The script, or a declared write, must not have got to the path first."""
+        path, ticket = step.write.path, step.report.ticket
+        if step.write.deed is Deed.MAKE_FOLDER:
+            return
+        is_below = step.write.deed is Deed.REMOVE and path in self._table.below
+        inside = self._past.changed_inside(path) if step.write.deed is Deed.REMOVE else ()
+        changes = [change for each in (path, *inside) for change in self._past.later(each, ticket)]
+        if is_below or self._table.covers(path) or any(not change.line for change in changes):
+            raise self._refusal(step, path, "Another call declares it, so declare it here too")
+        if changes:
+            raise self._too_early(step, path, f"changed it at {changes[0].line}")
+
+    def _make_all(self, steps: list[_Step]) -> None:
+        """Take one task's. A folder gets its time once it is filled."""
+        for step in steps:
+            self._make(step)
+        for write, stamp in ((step.write, step.contents[-1].stamps.get("")) for step in steps):
+            is_dated = write.deed is Deed.MAKE_FOLDER and write.mtime_ns is not None
+            if not (is_dated or stamp) or self._table.covers(write.path):
+                continue
+            if stamp and stamp.owner:
+                tree.set_owner(write.path, stamp.owner)
+            if is_dated and write.mtime_ns is not None:
+                with suppress(OSError):  # Only its owner can.
+                    utime(write.path, ns=(write.mtime_ns, write.mtime_ns))
+
+    def _make(self, step: _Step) -> None:
+        path, deed, sight = step.write.path, step.write.deed, step.write.sight
+        stamp = step.contents[0].stamps.get("", tree.FRESH)
+        if self._twins and (deed is Deed.REMOVE or stamp.is_replaced):
+            self._twins.forget(path)
+        elif self._twins and deed is not Deed.MAKE_FOLDER:
+            self._twins.join([path])
+        ticket, status = step.report.ticket, sights.status_of(path)
+        if deed is Deed.MAKE_FOLDER:
+            is_made_since = bool(self._past.later(path, ticket))
+            self._past.saw_folder_made(path)
+            self._disk.saw_folder_made(path)
+            if not is_folder(path) and not self._table.covers(path):
+                self._disk.make_folder(path, step.contents[0].items[0][1])
+                self._record(step, [] if is_made_since else [path], is_new_or_gone=True)
+            return
+        is_alike = deed is Deed.PUT and status is not None and status.st_size == sight.size
+        if restamps(step.write, step.contents[0], status):
+            self._written.restamped.add(path)
+            is_alike = False
+        is_same = (
+            is_alike and self._past.viewer.sight(path, status, whole=True).digest == sight.digest
+        )
+        if is_same and touches(step.write):
+            self._written.touch(path, ticket)
+        if is_same and sight.size > _LARGEST_DATED_BYTES and step.report.floor < 0:
+            return  # Its readers know it by its time, which a resumed run must not change.
+        gone = [path + name for name, _ in tree.walk(path)] if deed is Deed.REMOVE else [path]
+        with ExitStack() as cleanup:
+            content = step.contents[0]
+            if deed is Deed.APPEND:
+                folder = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tessel-"))
+                content = _joined(path, step.contents, f"{folder}/file")
+            span, when = self._dates.of(path, ticket), step.write.mtime_ns
+            when = span[-1] - len(span) * step.later // self._ranks if when is None else when
+            span = range(when, when + 1)
+            self._disk.publish(path, [Layer("", content, span)], guarded=status is None)
+        self._past.saw_task_write(path)
+        if is_same and touches(step.write) and (look := self._looks.asked_after(path, ticket)):
+            raise self._too_early(step, path, f"used it at {look.line}")
+        self._record(
+            step, [] if is_same else gone, is_new_or_gone=status is None or sight == MISSING
+        )
+
+    def _record(self, step: _Step, paths: list[str], *, is_new_or_gone: bool) -> None:
+        """This comes after the change, so that it misses no look that came before."""
+        for path in paths:
+            self._written.add(path, step.report.ticket, is_new_or_gone=is_new_or_gone)
+            look = self._looks.too_early(path, step.report.ticket, is_new_or_gone=is_new_or_gone)
+            if look:
+                raise self._too_early(step, path, f"used it at {look.line}")
+
+    def _too_early(self, step: _Step, path: str, deed: str) -> JobStopped:
+        return self._refusal(
+            step,
+            path,
+            f"The script {deed}, before the task had run. Give the task a WriteFile parameter for"
+            " it, or call tessel.barrier() before that line",
+        )
+
+    def _refusal(self, step: _Step, path: str, why: str) -> JobStopped:
+        verb = "removes" if step.write.deed is Deed.REMOVE else "writes"
+        return JobStopped(
+            f"{self._call(step.report)} {verb} {shown(path)} without declaring it. {why}"
+        )
+
+    def _call(self, report: Report) -> str:
+        site = self._sites.by_number[report.site]
+        return f"the task {site.name}, called at {site.file}:{site.line},"
+
+
+def _joined(path: str, additions: list[Tree], place: str) -> Tree:
+    if os.path.exists(path):
+        shutil.copy(path, place)
+    else:
+        additions[0].extract(place)
+        additions = additions[1:]
+    with open(place, "ab") as file:
+        file.writelines(item[1] for each in additions if (item := each.item("")))
+    return Tree(Packed(place))

@@ -1,0 +1,1 @@
+"""What Tessel's processes say to each other, as named messages. Nothing here unpickles."""

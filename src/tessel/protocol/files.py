@@ -1,0 +1,56 @@
+"""What is said about the user's own files, so that their bytes need not pass through the script.
+
+Paths are bytes, since a file's name need not be UTF-8.
+"""
+
+from tessel.protocol.framing import Message, Record
+
+#: A version of a path is staged if it is at least this large. Others travel in batches.
+STAGED_BYTES = 2**20
+
+
+class Stage(Message):
+    """Has versions unpacked on their paths' file systems, as soon as they are done.
+
+    Each gets one Staged, or is named in a Small. None is kept alive or made again for it.
+    """
+
+    new: dict[bytes, list[int]]  #: By the folder to put them in.
+    due: list[int]  #: The script is waiting for these.
+    dropped: list[int]
+
+
+class Staged(Message):
+    version: int
+    path: bytes = b""  #: Empty if it could not be done.
+    tail: bytes = b""  #: The version's bytes after its files' contents.
+    checksum: int = 0  #: Of the bytes that packing those files would give.
+    is_lent: bool = False  #: The path is a Loan's, and must not be moved.
+
+
+class Small(Message):
+    """These are done, and too small to be staged one by one. The script may fetch them."""
+
+    versions: list[int]
+
+
+class Loan(Record):
+    """A user's file that stands for a blob or a version: their bytes are its own, and a tail."""
+
+    path: bytes  #: Empty while the file is being moved.
+    tail: bytes
+
+
+class Lend(Message):
+    """Says where the file is now. A version that has one needs no copy in the stores."""
+
+    version: int
+    loan: Loan | None  #: None once nothing is likely to want it.
+    is_guess: bool = False  #: It was at the version's path. That helps only if the stores lack it.
+
+
+class Reclaim(Message):
+    """The script is about to change a lent file. The answer comes when no task depends on it."""
+
+    request: int
+    version: int

@@ -1,0 +1,251 @@
+"""What a script asks of workers, and what they answer. Everything between only carries it.
+
+Versions are numbered consecutively in program order. A task owns a run of them: first its *ticket*,
+then one for each output. The ticket names the task, and its content is the task's *report* (what it
+printed or raised), which is usually empty. Values that the script supplies are *blobs*, and have
+negative numbers.
+"""
+
+import re
+from collections.abc import Iterable
+
+import msgspec
+
+from tessel.protocol.framing import Message, Record
+
+#: A version up to this size shares one extent with its unit's other small ones, and may travel
+#: inside messages.
+SMALL_BYTES = 1024
+#: An extent from this size up has a file of its own, and is mapped instead of read.
+LARGE_BYTES = 2**20
+#: A scratch path has this in it, and then the job's id and its folder's number. All numbers have
+#: the same length, so that encoded arguments differ in nothing else.
+SCRATCH_MARK, FIRST_SCRATCH_NUMBER = b"/tessel-scratch-", 10**9
+SCRATCH_FOLDER = re.compile(rb"(%s\w+/\d{10})" % SCRATCH_MARK)
+#: This follows a call's description of its files, with a digit for each path that it writes: 1 if
+#: an earlier task has written there, plus 2 if an older file is there, which it is not given,
+#: plus 4 if the script has a file there open for writing, plus 8 if it is another's, and the script
+#: may not write it.
+REPLACING = b"\0<replacing %s>"
+REPLACING_DIGITS = re.compile(rb"\0<replacing ([0-9a-f]+)>")
+#: If there are such older files, this comes next. It has the length of all before it, and then a
+#: space for each, with its size unless it is pending. Not even its own length is in a fingerprint.
+OLD_SIZES, OLD_SIZES_FOUND = b"\0<sizes %d%s>", re.compile(rb"\0<sizes (\d+)((?: \d*)+)>")
+#: Next, in the same form: each written path whose folder the disk lacks. It has its position among
+#: those, how many folders above it hold no pending path, and how many the disk lacks.
+FOLDERS, FOLDERS_FOUND = b"\0<folders %d%s>", re.compile(rb"\0<folders (\d+)((?: \d+:\d+:\d+)+)>")
+#: Last come the times of the script's own files, in the same form, and in no fingerprint either.
+#: For each such input there is a space, its position, two digests and `values.times.Times`, with a
+#: colon after the position and after the digests. The second digest leaves out this run's times.
+TIMES, TIMES_FOUND = b"\0<times %d%s>", re.compile(rb"\0<times (\d+)((?: \d+:\w*:[^ >]+)+)>")
+TIMES_MARK = TIMES[:8]
+#: Before an untracked path, this asks for the opposite: to follow a folder that is in TMPDIR.
+WATCHED = b"+"
+
+
+class Setup(Record):
+    """How to prepare a job's workers."""
+
+    environment: dict[bytes, bytes]  #: The script's, for the interpreter's start.
+    payload: bytes
+
+
+HELPER_PREFIX = "tessel."  #: Of the names of the tasks that Tessel itself submits.
+REPLAY = "tessel.replay"  #: So start the names of those that read an accumulator, then its logs.
+SHEAF_BYTES = 64 * 1024  #: An operand of this size makes a log large; see `values.sheaves`.
+
+
+class Kind(Record):
+    """What all calls of one task function share. A job has few kinds."""
+
+    name: str
+    digest: int  #: 64 bits that change when the code's meaning does, and only then.
+    code: bytes
+    cores: int = 1
+    memory: int = 0  #: Bytes, or 0 for no claim.
+    timeout: float = 0.0  #: Seconds, or 0 for no limit.
+    retries: int = 0
+    is_pure: bool = False  #: Equal calls are sure to give equal results.
+    environment: int = 0  #: The master adds a digest of the variables that count.
+
+
+class Call(Record):
+    kind: int
+    ticket: int
+    count: int  #: Of its outputs.
+    arguments: bytes
+    inputs: list[int]
+
+    @property
+    def outputs(self) -> range:
+        return range(self.ticket + 1, self.ticket + 1 + self.count)
+
+
+class Lane(Record):
+    """A unit's ties to the others of its crew, which are numbered from 0."""
+
+    awaited: list[int]  #: Inputs that other lanes make,
+    sources: list[int]  #: and those lanes.
+    readers: dict[int, list[int]]  #: Outputs that other lanes read, each with those lanes.
+    passing: list[int]  #: Those of them that nothing outside the crew can ever read.
+
+
+class Body(Record):
+    """A unit: calls for one worker, in program order. Later ones may read earlier ones' outputs."""
+
+    calls: list[Call]
+    unstored: list[int]  #: Outputs that nothing outside these calls can ever read.
+    inline: dict[int, bytes]  #: Inputs, by version.
+    #: The other inputs, by version: index into the unit's extents, start, size, checksum.
+    places: dict[int, tuple[int, int, int, int]]
+    seconds: float  #: After this long, no more calls start.
+    lane: Lane | None = None
+    #: By ticket: more inputs, which hold undeclared files for the call to find, oldest first.
+    given: dict[int, list[int]] = msgspec.field(default_factory=dict)
+    #: Kinds that have no use for the undeclared writes of the calls that they depend on.
+    refusing: list[int] = msgspec.field(default_factory=list)
+    untracked: list[bytes] = msgspec.field(default_factory=list)  #: Paths; see `WATCHED`.
+    #: For inputs that are recipes (see `store.recipes`): the index, size and checksum of their own
+    #: extent, and then of each base. `places` has the size and checksum of what they stand for.
+    recipes: dict[int, list[tuple[int, int, int]]] = msgspec.field(default_factory=dict)
+    fleeting: list[int] = msgspec.field(default_factory=list)  #: Versions that can be no base.
+    #: The checksums of outputs that are being made again.
+    expected: dict[int, int] = msgspec.field(default_factory=dict)
+    retired: int = 0  #: All tasks before this ticket have been.
+    remade: list[int] = msgspec.field(default_factory=list)  #: Tickets of tasks that are done.
+    #: By ticket: one more input, with the state that the call starts from; see `values.residue`.
+    starts: dict[int, int] = msgspec.field(default_factory=dict)
+
+    def reports(self, stored: list["Stored"]) -> list[int]:
+        tickets = {call.ticket for call in self.calls}
+        return [entry[0] for entry in stored if entry[0] in tickets]
+
+    def passable(self) -> set[int]:
+        """Return the tickets of calls that no other here reads, and that read no other."""
+        made = {v: call.ticket for call in self.calls for v in (call.ticket, *call.outputs)}
+        ties = [(call.ticket, made[v]) for call in self.calls for v in call.inputs if v in made]
+        tied = {ticket for tie in ties for ticket in tie}
+        return set() if self.lane else {call.ticket for call in self.calls} - tied
+
+    def separable(self, limit: int) -> int:
+        """Return how many of the first `limit` calls can commit without any of the later ones."""
+        unstored = set(self.unstored)
+        last_reader = {
+            version: index for index, call in enumerate(self.calls) for version in call.inputs
+        }
+        count = needed_until = 0
+        for index, call in enumerate(self.calls[:limit]):
+            for version in unstored.intersection(call.outputs):
+                needed_until = max(needed_until, last_reader.get(version, 0))
+            if needed_until <= index:
+                count = index + 1
+        return count
+
+
+class Define(Message):
+    number: int
+    kind: Kind
+
+
+class Work(Message):
+    """Node to worker: run a unit."""
+
+    body: bytes
+    places: list[tuple[int, int]]  #: Of its extents: a file's index, and an offset in that.
+    files: list[str] = msgspec.field(default_factory=list)
+
+    @classmethod
+    def of(cls, body: bytes, extents: Iterable[tuple[str, int]]) -> "Work":
+        files: dict[str, int] = {}
+        places = [(files.setdefault(file, len(files)), offset) for file, offset in extents]
+        return cls(body, places, list(files))
+
+    @property
+    def extents(self) -> list[tuple[str, int]]:
+        return [(self.files[index], offset) for index, offset in self.places]
+
+
+#: In place of a Feed's version: a reading lane has run all its calls; or, wait no longer.
+SATISFIED, GIVE_UP = 0, -1
+
+
+class Feed(Message):
+    """A value for other lanes, between a worker and its node."""
+
+    lanes: list[int]
+    version: int
+    data: bytes
+
+
+class Part(Record):
+    """Bytes for a store to keep as one extent: `data`, or else the whole file at `path`."""
+
+    size: int
+    checksum: int
+    data: bytes = b""
+    path: str = ""
+
+
+#: Version, index into the unit's parts, start, size, checksum.
+Stored = tuple[int, int, int, int, int]
+
+
+class Piece(Record):
+    """One worker's part in a bundle's outcome."""
+
+    tickets: list[int]
+    busy_seconds: float
+    ended: float
+    pid: int
+
+
+class Outcome(Record):
+    """How a unit went."""
+
+    count: int  #: How many of the calls ran. A unit that takes too long is cut short.
+    failed: bool  #: Whether the last of those raised.
+    continuing: int  #: How many calls after those the worker keeps, for a later Outcome.
+    stored: list[Stored]
+    seconds: list[float]  #: Each call's own time.
+    busy_seconds: float  #: The whole unit's time, with loading and storing.
+    reports: list[int] = msgspec.field(
+        default_factory=list
+    )  #: The tickets among the stored versions.
+    ended: float = 0.0  #: Unix time on the node. Only for people to read.
+    pid: int = 0
+    pieces: list[Piece] = msgspec.field(default_factory=list)  #: If it is several workers'.
+    #: The tickets of calls whose results may depend on their context; see `core.fingerprints`.
+    placed: list[int] = msgspec.field(default_factory=list)
+    #: The tickets of calls that raised and did not end the unit; see `Body.passable`.
+    raised: list[int] = msgspec.field(default_factory=list)
+    #: For each part that is a recipe, its bases. All are named by their extents' checksums.
+    bases: dict[int, list[int]] = msgspec.field(default_factory=dict)
+    is_doubtful: bool = False  #: The last call's outcome may be the node's doing.
+    #: Versions that hold the text of the job's folder; see `worker.rooting`.
+    rooted: list[int] = msgspec.field(default_factory=list)
+    went_outside: bool = False  #: A call connected to a server, or changed an untracked path.
+    #: The tickets of calls that may have read an input's time, and whether that is sure.
+    timed: dict[int, bool] = msgspec.field(default_factory=dict)
+
+
+class Finished(Message):
+    """Worker to node. The first part holds the small versions."""
+
+    outcome: Outcome
+    parts: list[Part]
+
+
+class Spent(Message):
+    """Worker to node, before a unit's last news: a task has left state that no other may find."""
+
+
+class Corrupt(Message):
+    """Worker to node: an input did not have its checksum, so the unit was abandoned."""
+
+    extent: int
+
+
+class Full(Message):
+    """Worker to node: an output could not be written, so the unit was abandoned."""
+
+    reason: str

@@ -1,0 +1,1 @@
+"""Small uses of the operating system: locks, syncs, clocks, processes and shared memory."""

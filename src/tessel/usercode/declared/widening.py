@@ -1,0 +1,74 @@
+"""Single calls that must act as `ReadWrite`, though their mode is right for other calls."""
+
+import functools
+import inspect
+import numbers
+from types import CodeType, FrameType
+from typing import Any
+
+from tessel.cpython import native
+from tessel.objects.renaming.plan import unwrap
+from tessel.usercode.declared import overwrites, side_writes
+from tessel.usercode.declared.written_globals import written_globals
+from tessel.usercode.modes import Mode, Shape, Use
+from tessel.usercode.sites import Site, Sites
+from tessel.values.modules import is_user_class
+from tessel.values.nodes import UNPASSED
+
+_CHANGES_A_PROPERTY = "they change what `{}` keeps in a cached_property. Change a copy of it."
+
+
+class Widening:
+    """One line's calls of one task."""
+
+    def __init__(self, shape: Shape, site: Site, sites: Sites) -> None:
+        self._site, self._sites = site, sites
+        #: If a task raises, the script may go on with what it has made of their old items.
+        self._blanks = [use for use in shape.objects if use.mode is Mode.WRITE]
+        self._sums: list[tuple[Use, list[tuple[str, set[str]]]]] = []
+        code: CodeType | None = getattr(shape.function, "__code__", None)
+        declared = {use.key for use in (*shape.objects, *shape.paths)} | shape.tuples.keys()
+        for name, key in shape.keys.items() if code else ():
+            if code is None or type(key) not in (int, str) or key in declared:
+                continue
+            if sums := side_writes.summed_properties(code, name):
+                self._sums.append((Use(key, name, Mode.READ, 0), sums))
+        self._proofs = overwrites.proofs(site.function, shape)
+        self._globals = list(written_globals(shape.function))
+        self.is_needed = any((self._blanks, self._sums, self._globals))
+
+    def globals(self) -> dict[str, Any]:
+        """Return the globals that this call may change, as further arguments."""
+        found: dict[str, Any] = {}
+        for each in self._globals:
+            value = unwrap(each.scope.get(each.name))
+            is_new = not any(value is known for known in found.values())
+            if is_new and is_user_class(native.real_type(value)):
+                found[f"{UNPASSED}{each.name} ({len(found)})"] = value
+                self._site.advise_if_repeated(
+                    f"calls of {self._site.name} run one after another, since "
+                    + _CHANGES_A_PROPERTY.format(each.name)
+                )
+        return found
+
+    def uses(self, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType) -> list[Use]:
+        """Return those that must be `ReadWrite` in this call."""
+        is_direct = self._site.is_direct and caller not in self._sites.mapping
+        is_guarded = self._blanks and (is_direct or self._sites.catchers.find(caller))
+        found = self._blanks[:] if is_guarded else []
+        found += [use for use, proof in self._proofs if not proof.holds()]
+        given = dict(enumerate(args)) | kwargs if self._sums else {}
+        for use, sums in self._sums:
+            if not all(_is_number(unwrap(given[use.key]), *each) for each in sums):
+                found.append(use)
+        return found
+
+
+def _is_number(owner: object, name: str, terms: set[str]) -> bool:
+    """Say whether a cached property surely is a number, or will be made of numbers."""
+    if type(owner) in native.real_types:
+        return False
+    kept = inspect.getattr_static(owner, name, None)
+    is_unmade = type(kept) is functools.cached_property
+    values = [inspect.getattr_static(owner, each, None) for each in terms] if is_unmade else [kept]
+    return all(issubclass(type(value), numbers.Number) for value in values)

@@ -1,0 +1,418 @@
+/* Objects that live for one call or assignment, and pass it on once its operands are checked.
+ *
+ * They add no Python frame, so `warnings`, `logging` and `eval` still see the user's.
+ */
+#include <Python.h>
+#include <stddef.h>
+
+#include "../../cpython/_exposure.h"
+#include "../../cpython/_internals.h"
+
+static PyObject *marker, *func_name, *partial_class;
+static Exposure *exposure;
+
+static PyObject *ask_gate(const char *name, PyObject *const *args, size_t count) {
+    return call_python("tessel.usercode.gating.gate", name, args, count);
+}
+
+static inline int is_gated(PyObject *names) { return PyDict_Contains(names, marker) > 0; }
+
+/* What a library is given ------------------------------------------------------------------- */
+
+#define STEPS_IN_LIBRARY 2048 /* Its objects may lead to the whole heap. */
+
+static int expose_inside(PyObject *item, void *argument) {
+    Search *search = argument;
+    if (--search->steps < 0 || PyFloat_CheckExact(item) || exposure->expose(item) ||
+        !PyObject_IS_GC(item) || search->depth == MAX_DEPTH || PyType_Check(item) ||
+        PyModule_Check(item) || PyFunction_Check(item)) {
+        return search->steps < 0;
+    }
+    Search inner = {.entered = search->entered, .depth = search->depth + 1, .steps = search->steps};
+    int is_plain = PyDict_CheckExact(item) || PyList_CheckExact(item) || PyTuple_CheckExact(item);
+    int kind = is_plain ? CONTAINER : recall(&of_classes, Py_TYPE(item));
+    if (inner.entered && (kind < 0 || !(kind & ENTERED))) {
+        inner.entered = 0;
+        inner.steps = Py_MIN(inner.steps, STEPS_IN_LIBRARY);
+    }
+    search->steps -= inner.steps;
+    Py_TYPE(item)->tp_traverse(item, expose_inside, &inner);
+    search->steps += inner.steps;
+    return 0;
+}
+
+static void hand_over(PyObject *item) {
+    expose_inside(item, &(Search){.entered = ENTERED, .steps = MANY_STEPS >> 4});
+}
+
+/* Operators ---------------------------------------------------------------------------------- */
+
+static inline int operands_need_gate(PyObject *left, PyObject *right, int joins) {
+    if (PyFloat_CheckExact(left) && PyFloat_CheckExact(right)) {
+        return 0;
+    }
+    int of_left = kind_of(left), of_right = of_left < 0 ? -1 : kind_of(right);
+    if (of_right < 0 || (of_left | of_right) & STAND_IN) {
+        return of_right < 0 ? -1 : 1;
+    }
+    if (of_left & SEQUENCE && !(of_right & joins)) {
+        return may_hold(left, STAND_IN, ENTERED, MANY_STEPS);
+    }
+    if (of_right & SEQUENCE && !(of_left & joins)) {
+        return may_hold(right, STAND_IN, ENTERED, MANY_STEPS);
+    }
+    return 0;
+}
+
+static PyObject *right_operand(PyObject *left, PyObject *right) {
+    int needs = operands_need_gate(left, right, JOINS);
+    return needs < 0 ? NULL
+           : needs   ? ask_gate("beside", (PyObject *[]){left, right}, 2)
+                     : Py_NewRef(right);
+}
+
+/* Targets ------------------------------------------------------------------------------------ */
+
+/* In `target[x][k] += v` it plays the container, and then the item that it has loaded. */
+typedef struct {
+    PyObject_HEAD
+    PyObject *container, *item;
+} Target;
+
+static void free_target(Target *self) {
+    Py_XDECREF(self->item);
+    Py_DECREF(self->container);
+    PyObject_Free(self);
+}
+
+static PyObject *load(Target *self, PyObject *item) {
+    self->item = item;
+    return item ? Py_NewRef(self) : NULL;
+}
+
+static PyObject *load_item(Target *self, PyObject *key) {
+    return load(self, PyObject_GetItem(self->container, key));
+}
+
+static PyObject *load_attribute(Target *self, PyObject *name) {
+    return load(self, PyObject_GetAttr(self->container, name));
+}
+
+static int store(Target *self, PyObject *key, PyObject *item, objobjargproc put, const char *slow) {
+    int kind = kind_of(self->container);
+    int holds = kind < 0               ? -1
+                : kind & KEEPS_FUTURES ? 0
+                                       : may_hold(item, STAND_IN, ENTERED, MANY_STEPS);
+    if (holds == 0 && kind & FOREIGN) {
+        hand_over(item);
+    }
+    if (holds <= 0) {
+        return holds < 0 ? -1 : put(self->container, key, item);
+    }
+    PyObject *done = ask_gate(slow, (PyObject *[]){self->container, key, item}, 3);
+    if (kind & FOREIGN) {
+        hand_over(item);
+    }
+    Py_XDECREF(done);
+    return done ? 0 : -1;
+}
+
+static int store_item(Target *self, PyObject *key, PyObject *item) {
+    return store(self, key, item, PyObject_SetItem, "store_item");
+}
+
+static int store_attribute(Target *self, PyObject *name, PyObject *item) {
+    return store(self, name, item, PyObject_SetAttr, "store_attribute");
+}
+
+static PyObject *update(Target *self, PyObject *right, binaryfunc operation) {
+    PyObject *left = self->item;
+    self->item = NULL;
+    right = right_operand(left, right);
+    PyObject *result = right ? operation(left, right) : NULL;
+    Py_XDECREF(right);
+    Py_DECREF(left);
+    return result;
+}
+
+static PyObject *in_place_power(PyObject *left, PyObject *right) {
+    return PyNumber_InPlacePower(left, right, Py_None);
+}
+
+#define IN_PLACE(X) \
+    X(add, Add) X(subtract, Subtract) X(multiply, Multiply) X(remainder, Remainder) \
+    X(lshift, Lshift) X(rshift, Rshift) X(and, And) X(xor, Xor) X(or, Or) \
+    X(floor_divide, FloorDivide) X(true_divide, TrueDivide) X(matrix_multiply, MatrixMultiply)
+#define DEFINE(slot, Name) \
+    static PyObject *update_##slot(PyObject *self, PyObject *right) { \
+        return update((Target *)self, right, PyNumber_InPlace##Name); \
+    }
+#define SLOT(slot, Name) .nb_inplace_##slot = update_##slot,
+
+IN_PLACE(DEFINE)
+
+static PyObject *update_power(PyObject *self, PyObject *right, PyObject *modulus) {
+    return update((Target *)self, right, in_place_power);
+}
+
+static PyTypeObject TargetType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "tessel.usercode.gating._hooks.Target",
+    .tp_basicsize = sizeof(Target),
+    .tp_dealloc = (destructor)free_target,
+    .tp_getattro = (getattrofunc)load_attribute,
+    .tp_setattro = (setattrofunc)store_attribute,
+    .tp_as_mapping = &(PyMappingMethods){NULL, (binaryfunc)load_item, (objobjargproc)store_item},
+    .tp_as_number = &(PyNumberMethods){IN_PLACE(SLOT).nb_inplace_power = update_power},
+};
+
+static PyObject *new_target(PyObject *container) {
+    Target *self = PyObject_New(Target, &TargetType);
+    if (self != NULL) {
+        self->container = Py_NewRef(container);
+        self->item = NULL;
+    }
+    return (PyObject *)self;
+}
+
+/* Iterators ---------------------------------------------------------------------------------- */
+
+/* For a function that takes every item. From the first stand-in on, `gate.look_ahead` has them. */
+typedef struct {
+    PyObject_HEAD
+    PyObject *items;
+    int is_handed_over;
+} Items;
+
+static PyObject *next_item(Items *self) {
+    PyObject *item = PyIter_Next(self->items);
+    int holds = item && !self->is_handed_over ? may_hold(item, STAND_IN, ENTERED, MANY_STEPS) : 0;
+    if (!holds) {
+        return item;
+    }
+    PyObject *run = Py_BuildValue("[N]", item);
+    PyObject *rest = run && holds > 0 ? ask_gate("look_ahead", (PyObject *[]){run, self->items}, 2) : NULL;
+    Py_XDECREF(run);
+    if (rest == NULL) {
+        return NULL;
+    }
+    Py_SETREF(self->items, rest);
+    self->is_handed_over = 1;
+    return PyIter_Next(rest);
+}
+
+static void free_items(Items *self) {
+    Py_DECREF(self->items);
+    PyObject_Free(self);
+}
+
+static PyTypeObject ItemsType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "tessel.usercode.gating._hooks.Items",
+    .tp_basicsize = sizeof(Items),
+    .tp_dealloc = (destructor)free_items,
+    .tp_iter = PyObject_SelfIter,
+    .tp_iternext = (iternextfunc)next_item,
+};
+
+/* Calls -------------------------------------------------------------------------------------- */
+
+#define LIBRARY (STAND_IN | ENTERED | ITERATOR | TEXT)
+
+/* Return the kinds of argument that the function must not get unchecked, or -1. */
+static int manner_of(PyObject *function) {
+    const void *key;
+    int at_least = 0;
+    while (PyMethod_Check(function)) {
+        function = PyMethod_GET_FUNCTION(function);
+    }
+    if (PyFunction_Check(function)) {
+        if (is_gated(PyFunction_GET_GLOBALS(function))) {
+            return 0;
+        }
+        key = PyFunction_GET_CODE(function);
+    } else if (PyCFunction_Check(function)) {
+        key = ((PyCFunctionObject *)function)->m_ml;
+        PyObject *owner = PyCFunction_GET_SELF(function);
+        if (owner && !PyList_CheckExact(owner) && !PyDict_CheckExact(owner) &&
+            (PyList_Check(owner) || PyDict_Check(owner))) {
+            int kind = kind_of(owner); /* A library's subclass has the same methods. */
+            at_least = kind < 0 ? -1 : kind & KEEPS_FUTURES ? 0 : LIBRARY & ~TEXT;
+        }
+    } else if (PyType_Check(function)) {
+        key = function;
+    } else if (Py_IS_TYPE(function, (PyTypeObject *)partial_class)) {
+        PyObject *inner = PyObject_GetAttr(function, func_name);
+        int manner = inner ? manner_of(inner) : -1;
+        Py_XDECREF(inner);
+        return manner > 0 ? LIBRARY | (manner & FOREIGN) : manner;
+    } else if (Py_TYPE(function)->tp_call == NULL) {
+        return 0;
+    } else {
+        int kind = kind_of(function);
+        return kind < 0               ? -1
+               : kind & FUTURE        ? ALWAYS
+               : kind & KEEPS_FUTURES ? 0
+                                      : LIBRARY | (kind & FOREIGN);
+    }
+    int manner = recall(&of_callables, key);
+    if (manner < 0 && at_least >= 0) {
+        manner = learn(&of_callables, key, "of_callable", function);
+    }
+    return manner < 0 ? -1 : manner | at_least;
+}
+
+typedef struct {
+    PyObject_HEAD
+    vectorcallfunc vectorcall;
+    PyObject *function;
+    int manner;
+} Call;
+
+static int needs_gate(int manner, PyObject *const *args, Py_ssize_t count) {
+    int needs = manner & ALWAYS;
+    for (Py_ssize_t at = 0; !needs && at < count; at++) {
+        int kind = PyFloat_CheckExact(args[at]) ? OTHER : kind_of(args[at]);
+        if (kind < 0 || kind & manner & ~(TEXT | ENTERED)) {
+            return kind < 0 ? -1 : 1;
+        }
+        if (kind & manner) {
+            needs = may_hold(args[at], STAND_IN | (manner & TEXT), ENTERED, MANY_STEPS);
+        }
+    }
+    return needs;
+}
+
+static PyObject *call_prepared(PyObject *function, PyObject *const *args, Py_ssize_t all,
+                               PyObject *names) {
+    PyObject *values = PyTuple_New(all);
+    if (values == NULL) {
+        return NULL;
+    }
+    for (Py_ssize_t at = 0; at < all; at++) {
+        PyTuple_SET_ITEM(values, at, Py_NewRef(args[at]));
+    }
+    PyObject *given[] = {function, values, names ? names : Py_None};
+    PyObject *call = ask_gate("prepare", given, 3);
+    Py_DECREF(values);
+    if (call == NULL) {
+        return NULL;
+    }
+    PyObject *result = PyObject_Call(PyTuple_GET_ITEM(call, 0), PyTuple_GET_ITEM(call, 1),
+                                     PyTuple_GET_ITEM(call, 2));
+    Py_DECREF(call);
+    return result;
+}
+
+static PyObject *call_checked(Call *self, PyObject *const *args, size_t flags, PyObject *names) {
+    Py_ssize_t count = PyVectorcall_NARGS(flags);
+    Py_ssize_t all = count + (names ? PyTuple_GET_SIZE(names) : 0);
+    PyObject *changed[4];
+    Items *items = NULL;
+    int kind = self->manner & EXHAUSTS && count && all <= 4 ? kind_of(args[0]) : 0;
+    if (kind < 0 || (kind & ITERATOR && (items = PyObject_New(Items, &ItemsType)) == NULL)) {
+        return NULL;
+    }
+    if (items != NULL) {
+        items->items = Py_NewRef(args[0]);
+        items->is_handed_over = 0;
+        args = memcpy(changed, args, all * sizeof(PyObject *));
+        changed[0] = (PyObject *)items;
+        flags = count;
+    }
+    int needs = Py_IsInitialized() ? needs_gate(self->manner, args, all) : 0;
+    void *outer = self->manner & FOREIGN && needs >= 0 ? exposure->enter() : NULL;
+    PyObject *result = needs < 0 ? NULL
+                       : needs   ? call_prepared(self->function, args, all, names)
+                                 : PyObject_Vectorcall(self->function, args, flags, names);
+    if (self->manner & FOREIGN && needs >= 0) { /* Only now is no argument a stand-in. */
+        hand_over(self->function);
+        for (Py_ssize_t at = 0; at < all; at++) {
+            hand_over(args[at]);
+        }
+        exposure->leave(outer, result);
+    }
+    Py_XDECREF(items);
+    return result;
+}
+
+static void free_call(Call *self) {
+    Py_DECREF(self->function);
+    PyObject_Free(self);
+}
+
+/* Python names the function in its errors about `*` and `**`. */
+static PyObject *call_attribute(Call *self, PyObject *name) {
+    return PyObject_GetAttr(self->function, name);
+}
+
+static PyObject *call_text(Call *self) { return PyObject_Str(self->function); }
+
+static PyTypeObject CallType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "tessel.usercode.gating._hooks.Call",
+    .tp_basicsize = sizeof(Call),
+    .tp_dealloc = (destructor)free_call,
+    .tp_flags = Py_TPFLAGS_HAVE_VECTORCALL,
+    .tp_vectorcall_offset = offsetof(Call, vectorcall),
+    .tp_call = PyVectorcall_Call,
+    .tp_getattro = (getattrofunc)call_attribute,
+    .tp_str = (reprfunc)call_text,
+};
+
+static PyObject *new_call(PyObject *function, int manner) {
+    Call *self = PyObject_New(Call, &CallType);
+    if (self != NULL) {
+        self->vectorcall = (vectorcallfunc)call_checked;
+        self->function = Py_NewRef(function);
+        self->manner = manner;
+    }
+    return (PyObject *)self;
+}
+
+/* Audit hooks -------------------------------------------------------------------------------- */
+
+/* The gate raises audit events. A hook that heard those of its own questions would ask again. */
+static PyObject *call_listener(Call *self, PyObject *const *args, size_t flags, PyObject *names) {
+    if (listener_is_asking && self->manner) {
+        Py_RETURN_NONE;
+    }
+    int *outer = listener_asks;
+    listener_asks = &self->manner;
+    PyObject *result = PyObject_Vectorcall(self->function, args, flags, names);
+    listener_asks = outer;
+    return result;
+}
+
+static FastMethod usual_add_listener;
+
+static PyObject *add_listener(PyObject *sys, PyObject *const *args, Py_ssize_t count, PyObject *names) {
+    if (count + (names ? PyTuple_GET_SIZE(names) : 0) != 1) {
+        return usual_add_listener(sys, args, count, names);
+    }
+    PyObject *relay = new_call(args[0], 0);
+    if (relay == NULL) {
+        return NULL;
+    }
+    ((Call *)relay)->vectorcall = (vectorcallfunc)call_listener;
+    PyObject *result = usual_add_listener(sys, &relay, count, names);
+    Py_DECREF(relay);
+    return result;
+}
+
+static int relay_listeners(void) {
+    PyObject *sys = PyImport_ImportModule("sys");
+    PyModuleDef *definition = sys ? PyModule_GetDef(sys) : NULL;
+    Py_XDECREF(sys);
+    usual_add_listener = definition ? intercept_method(definition->m_methods, "addaudithook", add_listener) : NULL;
+    return usual_add_listener ? 0 : -1;
+}
+
+static int prepare_relays(void) {
+    marker = PyUnicode_InternFromString("__tessel__");
+    func_name = PyUnicode_InternFromString("func");
+    partial_class = import_from("functools", "partial");
+    PyObject *capsule = import_from("tessel.cpython._births", EXPOSURE_CAPSULE);
+    exposure = capsule ? PyCapsule_GetPointer(capsule, EXPOSURE_CAPSULE) : NULL;
+    int is_ready = exposure && marker && func_name && partial_class &&
+                   PyType_Ready(&TargetType) == 0 && PyType_Ready(&ItemsType) == 0 &&
+                   PyType_Ready(&CallType) == 0 && relay_listeners() == 0;
+    return is_ready ? 0 : -1;
+}

@@ -1,1 +1,0 @@
-"""Messages, framing and authenticated connections. Nothing here unpickles."""
