@@ -10,6 +10,7 @@ import time
 
 from tessel.ambient import compiled, heap, keepers, threads
 from tessel.ambient.memory import is_there
+from tessel.intercept import variables as touches
 from tessel.values import caches, origin
 from tessel.values.residue import State, Variable
 
@@ -45,11 +46,8 @@ class Carried:
         if not compiled.LIBRARIES:
             self._began = time.monotonic()
             return
-        for library in () if self._is_marked else compiled.loaded():
-            if library.is_beside(origin.directory):  # That was not known as it loaded.
-                library.follow()
-            if library.is_followed:
-                library.memory.mark()
+        if not self._is_marked:
+            _mark()
         self._is_marked, self._descriptors = True, compiled.count_descriptors()
         self._threads = threads.other_threads()
         for each in compiled.LIBRARIES:
@@ -58,6 +56,11 @@ class Carried:
             pages = map(ctypes.c_size_t, (library.code.start, len(library.code) * heap.PAGE))
             _libc.madvise(*pages, mmap.MADV_DONTNEED)  # Its code comes back if it is run.
         self._began = time.monotonic()
+
+    def note_listing(self) -> None:
+        """Code that walks `environ` passes no hook, so to run it is to read all variables."""
+        if any(library.lists_variables and _has_run(library) for library in compiled.followed()):
+            touches.note_listing()
 
     def after_task(self, code: bytes, has_caches: bool) -> tuple[set[str], State]:
         """Return the holders that the task has used, and their state."""
@@ -92,7 +95,7 @@ class Carried:
             self._is_marked = False
 
     def _give(self, library: compiled.Library) -> None:
-        if self._start and not keepers.give(library, self._start):
+        if self._start and library.is_followed and not keepers.give(library, self._start):
             self.unfit.append(library.name)
 
     def _is_named(self, library: compiled.Library, code: bytes) -> bool:
@@ -100,6 +103,15 @@ class Carried:
         if (key := (id(code), library)) not in self._names:
             self._names[key] = any(_has_word(code, name.encode()) for name in library.functions)
         return self._names[key]
+
+
+def _mark() -> None:
+    for library in compiled.loaded():
+        if library.is_beside(origin.directory):  # That was not known as it loaded.
+            library.follow()
+    compiled.follow_needed()
+    for library in compiled.followed():
+        library.memory.mark()
 
 
 def _has_word(code: bytes, word: bytes) -> bool:

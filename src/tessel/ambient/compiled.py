@@ -9,6 +9,7 @@ Import it before the script's first line. It leaves NumPy for the script to impo
 import ctypes
 import functools
 import importlib.machinery
+import itertools
 import os
 import re
 import sys
@@ -33,9 +34,11 @@ class Library:
     def __init__(self, name: str, functions: set[str], parts: Iterable[runtimes.Part]) -> None:
         self.name = name
         self.functions = functions  #: The names by which Python code would use it.
-        #: Whether its state is residue. That of one that only came along, such as a site's HDF5,
-        #: is as much its own affair as an installed library's.
+        #: Whether its state is residue. That of one that an installed package uses, such as a
+        #: site's HDF5, is as much its own affair as that package's.
         self.is_followed = True
+        self.is_needed_only = False  #: Whether only another library of the user's calls it.
+        self.lists_variables = False  #: Whether it uses `environ`.
         self.was_called = False  #: Before Tessel could see what that changed.
         self.parts = list(parts)
         self.holders = {name, *(part.name for part in self.parts)}  #: Of its residue.
@@ -43,6 +46,10 @@ class Library:
 
     def mark_parts(self) -> None:
         self._fresh_parts = [part.read() for part in self.parts]
+
+    def with_needed(self) -> list["Library"]:
+        """Return it, and the followed ones that may run when it does."""
+        return [self]
 
     def changes(self) -> Iterator[Change]:
         yield from ()
@@ -65,11 +72,12 @@ class Loaded(Library):
         functions = file.exports if module is None else set(_names_in(module))
         self._path, self._slots = path, [(name, base + slot) for name, slot in file.slots]
         super().__init__(entry.name, functions, runtimes.used_by(path, dict(self._slots)))
-        self.is_users = _is_users(path)
+        self.is_users, self._needed = _is_users(path), file.needed
         #: Whether its code runs only when it is asked for.
         self.is_inert = module is None or _is_f2pys(module)
         self.has_units = bool(file.imports & runtimes.FORTRAN_OPENS)
         self.sets_variables = not variables.SETTERS.isdisjoint(file.imports)
+        self.lists_variables = any(name.lstrip("_") == "environ" for name in file.imports)
         self.has_threads = any(map(_STARTS_THREAD.search, file.imports))
         self.descriptors = count_descriptors()  #: How many were open once it had loaded.
         self.older_threads = threads.other_threads()
@@ -79,10 +87,22 @@ class Loaded(Library):
         self.is_followed = False
         self.memory = Memory(file, base, ctypes.addressof(entry), is_module=module is not None)
 
-    def follow(self) -> None:
+    def follow(self, *, is_needed_only: bool = False) -> None:
+        self.is_needed_only = is_needed_only
         if not self.is_followed and self.name not in os.environ.get("LD_PRELOAD", ""):
             self.is_followed = True
             heap.follow(self._slots, self._path)
+
+    def needed(self) -> list["Loaded"]:
+        """Return it, and all of the user's that the loader brings with it."""
+        found = [self]
+        for library in found:  # The list grows as it is read.
+            names = library._needed
+            found += [each for each in loaded() if each.name in names and each not in found]
+        return found
+
+    def with_needed(self) -> list[Library]:
+        return [each for each in self.needed() if each is self or each.is_followed]
 
     def is_beside(self, folder: str) -> bool:
         return os.path.realpath(self._path).startswith(os.path.realpath(folder) + "/")
@@ -127,6 +147,7 @@ def watch() -> None:
     execute = importer.exec_module
 
     def execute_and_add(self: Any, module: ModuleType) -> None:
+        follow_needed()
         execute(self, module)
         if _is_users(self.path) or ("." not in self.name and _is_f2pys(module)):
             _add_new({self.path: module}, self.path)
@@ -172,13 +193,9 @@ def _follow(owner: Any, name: str) -> None:
 @functools.cache
 def add_c_library() -> None:
     for (draws, seeds), part in runtimes.C_GENERATORS:
-        _add(Library(part.name, draws | seeds, [part]))
-
-
-def _add(library: Library) -> None:
-    LIBRARIES.append(library)
-    for listener in on_load:
-        listener(library)
+        LIBRARIES.append(library := Library(part.name, draws | seeds, [part]))
+        for listener in on_load:
+            listener(library)
 
 
 def _add_new(modules: dict[Any, ModuleType], named: str = "") -> None:
@@ -196,8 +213,34 @@ def _add_new(modules: dict[Any, ModuleType], named: str = "") -> None:
     for library in [*loaded(), *new]:
         if library.name == os.path.basename(named):
             library.follow()
-    for library in new:
-        _add(library)
+    LIBRARIES.extend(new)
+    follow_needed()
+    for library, listener in itertools.product(new, on_load):
+        listener(library)
+
+
+def follow_needed() -> None:
+    """Follow what followed libraries need, unless others run its code at any time.
+
+    Those are its own threads, and the installed packages that need it too.
+    """
+    models = [each for each in followed() if not each.is_needed_only]
+    needed = {each.name: each for model in models for each in model.needed()}
+    if len(needed) == len(models):
+        return
+    others = (os.fsdecode(each.path) for each in loader.entries() if each.name not in needed)
+    shared = needed.keys() & {name for path in others for name in _needed_by(path)}
+    for library in set(needed.values()).difference(models):
+        is_shared = any(library in needed[name].needed() for name in shared)
+        if is_shared or any(each.has_threads for each in library.needed()):
+            library.is_followed = library.is_needed_only = False
+        else:
+            library.follow(is_needed_only=True)
+
+
+@functools.cache
+def _needed_by(path: str) -> list[str]:
+    return elf.read(path, has_names=False).needed if os.path.isfile(path) else []
 
 
 def _is_users(path: str) -> bool:

@@ -25,7 +25,8 @@ class File(NamedTuple):
     needed: list[str]  #: The libraries that are loaded with it.
 
 
-def read(path: str) -> File:
+def read(path: str, *, has_names: bool = True) -> File:
+    """Most of its time goes to the names of variables and functions."""
     found = File([], [], set(), set(), [], [], [], [], [])
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
         start, count, names = struct.unpack_from("=Q12xHH", data, 40)
@@ -46,6 +47,8 @@ def read(path: str) -> File:
                 found.sections.append((address, size, kind == _NO_BITS))
             elif flags & _OF_CODE:
                 found.code.append((address, size))
+            elif not has_names:
+                continue
             elif kind == _RELOCATIONS and headers[strings][1] == _DYNAMIC_SYMBOLS:
                 *_, first_symbol, _, names_of_symbols = headers[strings][:7]
                 for slot, what, _ in _RELOCATION.iter_unpack(data[offset : offset + size]):

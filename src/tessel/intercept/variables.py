@@ -40,6 +40,13 @@ def note(name: str, *, sets: bool) -> None:
     _note(ord("W" if sets else "R"), os.fsencode(name))
 
 
+def note_listing() -> None:
+    """Add a read of all that the C library has, even if the log is off by now."""
+    was_on, log.is_on = log.is_on, True
+    _note(ord("r"), b"")
+    log.is_on = was_on
+
+
 def take() -> list[tuple[bool, str]]:
     """Empty the log. Return whether each touch sets or reads, and its key."""
     count = log.count

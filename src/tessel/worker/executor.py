@@ -353,6 +353,8 @@ class Executor:
                 _touches.is_on = True
                 may_have_started |= self._stragglers.await_joined(program.name)
                 _touches.is_on = False
+            if _libraries:
+                self._guest.carried.note_listing()
             if _touches.count or self._variables.given:
                 self._residue.note_variables()
             if program.has_finalizers:

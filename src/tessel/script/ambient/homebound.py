@@ -66,7 +66,8 @@ class Homebound:
                     self.always = library.name
                 elif has_no_input(self._sight, library.functions, self._has_writes):
                     first = library.name  # If it changes nothing, later calls need not stay.
-        changed = (library.name for library in self._used if self._heir.is_changed(library))
+        used = (each for library in self._used for each in library.with_needed())
+        changed = (library.name for library in used if self._heir.is_changed(library))
         if (reason := self.always or first or next(changed, None)) is None:
             self._heir.expect(self._site, self._used, self._words)
         return reason

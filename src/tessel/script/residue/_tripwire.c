@@ -108,6 +108,14 @@ static PyObject *arm(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *release(PyObject *module, PyObject *number) {
+    long index = PyLong_AsLong(number);
+    if (index >= 0 && index < count && wires[index].is_armed) {
+        set_armed(&wires[index], 0);
+    }
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
 static PyObject *disarm(PyObject *module, PyObject *unused) {
     for (Wire *wire = wires; wire < wires + count; wire++) {
         if (wire->is_armed) {
@@ -124,6 +132,7 @@ static PyObject *disarm(PyObject *module, PyObject *unused) {
 
 static PyMethodDef functions[] = {
     {"arm", arm, METH_VARARGS},
+    {"release", release, METH_O},
     {"disarm", disarm, METH_NOARGS},
     {NULL},
 };

@@ -88,14 +88,17 @@ class Heir:
             return library.is_changed()
         return bool(residue.differing(copy.state(), copy.found))
 
-    def expect(self, site: Site, named: Iterable[compiled.Library], words: Set[str]) -> None:
+    def expect(self, site: Site, named: list[compiled.Library], words: Set[str]) -> None:
         """A call is about to be submitted, whose words name these libraries."""
         self._words[site.number] = words
+        for library in named:
+            if isinstance(library, compiled.Loaded) and not library.is_followed:
+                library.follow()  # The script may have loaded it before Tessel.
+                compiled.follow_needed()
+        named = [each for library in named for each in library.with_needed()]
         for library in compiled.LIBRARIES:
             is_writer = any(site.number in self._judge.writers.get(h, ()) for h in library.holders)
             if is_writer or library in named:
-                if isinstance(library, compiled.Loaded):
-                    library.follow()  # The script may have loaded it before Tessel.
                 self._copy(library).awaited = self._link.next_ticket
                 self._judge.expect(site.number)
             elif library.is_followed and self._copy(library).may_have_changed:
@@ -106,8 +109,8 @@ class Heir:
 
     def catch_up(self, libraries: Iterable[compiled.Library], where: str) -> None:
         """The script is about to use these."""
-        for copy in map(self._copy, libraries):
-            self.variables.before_library()
+        for copy in (self._copy(each) for library in libraries for each in library.with_needed()):
+            self.variables.before_library(lists_variables=copy.library.lists_variables)
             if copy.awaited >= self._link.settled:
                 self._output.drain_past_failure()
             copy.may_have_changed, copy.spans = copy.can_tell, None
@@ -165,9 +168,11 @@ class Heir:
         if self._link.settled >= self._link.next_ticket:
             self._judge.catch_up(self._link.next_ticket)
         state = residue.held_by(self._judge.state.copy(), library.holders)
-        if not (news := residue.differing(state, copy.taken)):
+        if not (library.is_followed and (news := residue.differing(state, copy.taken))):
             return None
         lost = {v for v, value in state.items() if value.pieces is None or not value.can_travel}
+        if lost and library.is_needed_only and self._judge.unread.issuperset(state):
+            return None  # It sets itself up in each process, and a part would mislead it.
         if lost - spared:
             return max(lost - spared)
         # What the script has set in place, it has set after the calls that left these.
@@ -220,7 +225,10 @@ class Heir:
         try:
             if is_own_thread() or not (where := users_line(sys._getframe().f_back, stop="tessel.")):
                 return False
-            self.catch_up([compiled.loaded()[index]], where)
+            if (library := compiled.loaded()[index]).is_followed:
+                self.catch_up([library], where)
+                for each in library.needed():  # Its threads could not get Python's lock.
+                    _tripwire.release(compiled.loaded().index(each))
         except BaseException as error:
             return error
         return True

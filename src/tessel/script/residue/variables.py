@@ -65,11 +65,14 @@ class Variables:
                 variables.put({k: left.get(k, own.get(k[1:])) for k in keys if k[0] == COMPILED})
                 self._lend(left)
 
-    def before_library(self) -> None:
+    def before_library(self, *, lists_variables: bool) -> None:
         """The script is about to run compiled code of the user's."""
         if self._may_be_set and not self._is_settled:
             self._read_log()
             self._output.before_use()
+        elif lists_variables:
+            with self._environment.lock:
+                self._miss(COMPILED)
         self.after_sync()
 
     @property
