@@ -41,7 +41,7 @@ Entry = tuple[tuple[Any, ...], tuple[Any, ...], Any]  #: Arguments, keywords and
 PLACE = "entries"
 #: Each task starts with this many. Any further atoms are *spare*: looked up only on a miss.
 _FIRST_ENTRIES = 256
-_MAX_FILLS_TOLD = 32  #: Of one cache, unless its function has one of these words.
+_MAX_FILLS_TOLD = 32  #: Of one cache, beside those that print or open a file.
 _PRINTING = frozenset({"print", "write", "debug", "info", "warning", "error"})
 _MAX_OWN_KEYS = 8  #: Of the newest entries whose keys hold an object of the user's.
 _MAX_OWN_BYTES = 2**17  #: Of one of those, which even calls that never use it carry.
@@ -95,7 +95,7 @@ class Watched:
         self._is_watched = can_watch and not is_task
         self._usual = self._fill if self._is_watched else self._function
         self.may_print = code is not None and not _PRINTING.isdisjoint(summarize(code).words)
-        #: Whether it may print, or has opened a file, which may change.
+        #: Whether it prints, or has opened a file, which may change.
         self._tells_all = self.may_print
         if inner is not None:
             _aim(inner, self._usual)
@@ -113,19 +113,27 @@ class Watched:
         if variable:
             hooks.before_entry(variable, self)
         compute = functools.partial(self._function, *args, **kwargs)
-        if not name or not (self._tells_all or self.cache.cache_info().currsize < _MAX_FILLS_TOLD):
+        if not name:
             return hooks.make_entry(variable, compute, self)
-        digests, opens = None, _files_opened()
+        digests: tuple[int | None, int | None] | None = None
+        opens, is_told = _files_opened(), True
+        is_late = not self._tells_all and self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
         hooks.tell("filling", key, name)
         try:
             result = hooks.make_entry(variable, compute, self)
-            made = _digest(result)
-            # What a file held is known only by what came of it.
-            self._tells_all |= (has_opened := _files_opened() != opens)
+            has_opened, digests = _files_opened() != opens, (None, None)
+            if is_late and not has_opened:
+                is_told = not hooks.withdraw("filling", key, name)
+                if not (is_told and hooks.in_worker):
+                    return result
+            # The script has to hear of them all, to know which a full cache has dropped.
+            self._tells_all |= is_late or has_opened
+            made = _digest(result)  # What a file held is known only by what came of it.
             objects = [each for each in _given((*arguments, None)) if not _is_constant(each)]
             digests = made, made if has_opened else _digest((*self._settings(), *objects))
         finally:
-            hooks.tell("filled", key, name, digests)
+            if is_told:
+                hooks.tell("filled", key, name, digests)
         return result
 
     def _settings(self) -> Iterator[Any]:

@@ -29,6 +29,8 @@ is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 
 #: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731
+#: Takes an event back if nothing has been printed or told since, and says whether it has.
+withdraw: Callable[..., bool] = lambda *event: False  # noqa: E731
 #: Says whether the last thing printed is an event that ends with this list, which may still grow.
 has_just_told: Callable[[list[Any]], bool] = lambda ending: False  # noqa: E731
 

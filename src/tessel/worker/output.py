@@ -91,6 +91,7 @@ class Capture:
             before=self._before_fork, after_in_child=lambda: setattr(self, "_forked", True)
         )
         hooks.tell, hooks.has_just_told = self._tell, self._has_just_told
+        hooks.withdraw = self._withdraw
 
     def take(self) -> bytes:
         """Return what was printed since the last time, for `script.printing.output`."""
@@ -132,6 +133,11 @@ class Capture:
             self._writes.append((self._position(), event))
         elif event[0] in _LASTING:
             os.write(self._told, marshal.dumps((self._position(), event)))
+
+    def _withdraw(self, *event: Any) -> bool:
+        if is_last := [(self._position(), event)] == self._writes[-1:]:
+            self._writes.pop()
+        return is_last
 
     def _before_fork(self) -> None:
         if self._told < 0:

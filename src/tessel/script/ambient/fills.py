@@ -13,8 +13,6 @@ from tessel.values import hooks
 from tessel.values.catalog import catalog
 from tessel.values.errors import TaskMisuse
 
-_MAX_REMEMBERED = 4096
-
 
 class Fills:
     def __init__(self, output: Output, objects: Named) -> None:
@@ -38,7 +36,7 @@ class Fills:
             return
         first = entries[arguments] = entries.pop(arguments, digests)
         limit = function and function.cache_parameters()["maxsize"]  # A property has no function.
-        if len(entries) > (_MAX_REMEMBERED if limit is None else limit):
+        if limit is not None and len(entries) > limit:
             del entries[next(iter(entries))]
         if function is None:
             return
