@@ -16,7 +16,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import codec, digests, members, outlines, pieces
+from tessel.values import codec, digests, members, outlines, pieces, signs
 from tessel.values.compare import difference
 from tessel.values.errors import CannotTravel
 from tessel.values.parts import is_stream, parts
@@ -36,18 +36,25 @@ class _Others:
         self._copies: list[tuple[Any, Piece]] = []
         self._outlines: list[tuple[Any, object]] = []  # Of the large ones.
         room = _MOST_OTHER_BYTES
+        self._signs: list[tuple[Any, signs.Signs]] = []  # Of those that cannot travel.
         for each in objects[:_MOST_OTHERS]:
-            with contextlib.suppress(Exception):  # A cache may keep anything.
+            try:
                 if (size := sum(map(len, encoded := codec.encode([each])))) <= room:
                     self._copies.append((each, Piece(b"".join(encoded))))
                     room -= size
                 else:
                     self._outlines += ((e, outlines.outline(e)) for e in (each, *_arrays_in(each)))
+            except Exception:  # A cache may keep anything.
+                if not isinstance(each, Iterator):
+                    self._signs.append((each, signs.signs(each)))
         self._digests = [codec.fingerprint(each) for each, _ in self._copies]
         copied = {id(each) for each, _ in self._copies}
         rest = (each for each in objects[:_MOST_OTHERS] if id(each) not in copied)
         self._iterators = [(each, _position(each)) for each in rest if isinstance(each, Iterator)]
-        self.are_watched = bool(self._iterators or self._copies or self._outlines)
+        self.are_watched = bool(self._iterators or self._copies or self._outlines or self._signs)
+
+    def show_lost_change(self) -> bool:
+        return any(signs.differ(old, signs.signs(each)) for each, old in self._signs)
 
     def changed(self) -> Any:
         """Merely reading an object can change its encoding, so that only says where to look."""
@@ -121,6 +128,10 @@ class Entry:
         if not (piece.links and is_harmless_twice):
             self._made = {_RESULT: piece}
             self.value = Value.of(self._made)
+
+    def has_lost_change(self) -> bool:
+        """Say whether a part has changed that no other process can be given."""
+        return self._others.show_lost_change()
 
     def look(self) -> Any:
         """Bring `value` up to date. Return a part that has changed since the last look, if any."""

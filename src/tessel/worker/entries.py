@@ -34,6 +34,7 @@ class Entries:
         self._followed: set[int] = set()  # The ids of their values, until the call has ended.
         self._uses: dict[Any, Any] = {}  # Of each cache that the task can reach, before it began.
         self.lookups: dict[str, Lookups] = {}  #: The last task's, by holder.
+        self.unfit: list[str] = []  #: Holders in which it has changed what cannot travel.
         self._last: dict[Variable, int] = {}  # The digest that a task has last left.
         self._cleared: set[str] = set()  # Holders, by the running task.
         self._steady: set[Variable] = set()
@@ -88,6 +89,11 @@ class Entries:
         has_hit = not uses or any(cache.cache_info().hits != uses[cache][0] for cache in uses)
         kept, made, self._made = caches.kept_entries(), self._made, []
         for entry in (*(kept if has_hit else made), *properties):
+            if entry.has_lost_change() and (entry in properties or caches.has(entry)):
+                caches.evict(entry)
+                self.unfit.append(entry.variable.holder if entry.variable else "a cache")
+                holders.update(self.unfit)
+                continue
             changed = entry.look()
             if changed is not None and not (entry in properties or caches.has(entry)):
                 continue

@@ -88,7 +88,7 @@ class Residue:
     def finish(
         self, call: Call, kind: Kind, seconds: float, report: TaskReport, outputs: Outputs
     ) -> None:
-        start, unfit = self._start, self._carried.unfit
+        start, unfit = self._start, self._carried.unfit + self.entries.unfit
         if self._holders or self._touches:
             state = residue.held_by(start.state, self._holders)
             changes = {v: self._end.get(v, FRESH) for v in residue.differing(state, self._end)}
@@ -120,7 +120,7 @@ class Residue:
 
     def forget(self) -> None:
         self._start, self._holders, self._end, self._parts = Start(is_own=True), set(), {}, {}
-        self._carried.unfit, self._touches = [], None
+        self._carried.unfit, self.entries.unfit, self._touches = [], [], None
         self.is_busy = self.is_compared = False
 
     def _digests(

@@ -1,11 +1,11 @@
-#: Wrong answers
-#: A task's change to a library's cached object stays in its worker if that cannot be pickled.
-#: Shows: another stdout: exit status 0
+#: Correct scripts that are refused
+#: A task changes a cached object that cannot be pickled, such as a connection. The job stops, and
+#: the same command then runs those tasks in the script. Make the object in each task.
+#: Shows: Run the same command again
 """Tasks add rows to a database in memory that a cache keeps."""
 
 import functools
 import sqlite3
-import time
 
 from tessel import task
 
@@ -19,7 +19,6 @@ def database():
 
 @task
 def run(member):
-    time.sleep(0.3)
     return database().execute("insert into runs values (?)", [member]).lastrowid
 
 

@@ -1,0 +1,66 @@
+"""What can be seen of the state of an object that cannot be encoded, such as a connection.
+
+That is its public attributes, and all those of the user's objects. A library's private ones are its
+own business, as in `compare`.
+"""
+
+import collections
+import contextlib
+from collections.abc import Iterator
+from types import FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from tessel.values import definitions, digests, outlines, reducers
+from tessel.values.modules import is_user_class
+from tessel.values.nodes import ATOMS
+
+Signs = dict[tuple[int, str], object]  #: By an object's id, and the name of an attribute if any.
+_CONTAINERS = dict, list, set, tuple, collections.deque, bytearray
+
+
+def signs(root: Any) -> Signs:
+    found: Signs = {}
+    unvisited = [root]
+    while unvisited:
+        cls = type(item := unvisited.pop())
+        if cls in ATOMS or (id(item), "") in found or issubclass(cls, type | ModuleType):
+            continue
+        if issubclass(cls, np.ndarray):
+            found[id(item), ""] = outlines.outline(item.__array__()) if item.flags.writeable else 0
+        elif issubclass(cls, _CONTAINERS):
+            inside = [*item, *dict.values(item)] if issubclass(cls, dict) else [*item]
+            found[id(item), ""] = digests.digest(inside)
+            unvisited += inside
+        else:
+            attributes = _attributes(item)
+            shown = {"": 0, **dict(_compiled_attributes(item)), **attributes}
+            found |= {(id(item), name): digests.digest([each]) for name, each in shown.items()}
+            unvisited += attributes.values()
+    return found
+
+
+def differ(old: Signs, new: Signs) -> bool:
+    """An attribute that a library has set for the first time may only be a cache."""
+    return any(old[key] != new[key] for key in old.keys() & new.keys())
+
+
+def _attributes(item: Any) -> dict[str, Any]:
+    if type(item) is FunctionType:
+        cells = zip(item.__code__.co_freevars, item.__closure__ or (), strict=True)
+        return {name: definitions.read(cell, "cell_contents") for name, cell in cells}
+    found = reducers.attributes(item)
+    if is_user_class(type(item)):
+        return found
+    return {name: each for name, each in found.items() if name[:1] != "_" and each is not None}
+
+
+def _compiled_attributes(item: Any) -> Iterator[tuple[str, object]]:
+    """Only atoms count, since anything else may be made anew at each look."""
+    for base in type(item).__mro__:
+        for name, member in vars(base).items():
+            if type(member) in (GetSetDescriptorType, MemberDescriptorType) and name[:1] != "_":
+                with contextlib.suppress(Exception):
+                    if type(value := member.__get__(item)) in ATOMS and value is not None:
+                        yield name, value
