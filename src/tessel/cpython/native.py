@@ -102,6 +102,13 @@ def make_stand_in(real: type, name: str, before_buffer: Callable[[object], None]
     return stand_in
 
 
+def set_on_class(cls: type, name: str, attribute: object) -> None:
+    """Set an attribute of a compiled class, which Python refuses to do."""
+    (names,) = gc.get_referents(vars(cls))
+    names[name] = attribute
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(cls))
+
+
 def skip_finalizer(instance: object) -> None:
     """Have `__del__` count as done. The collector's header has a bit for that."""
     if type(instance).__flags__ & _FLAG_GC:

@@ -174,6 +174,12 @@ static PyObject *note_dict_of(PyObject *module, PyObject *owner) {
     return get_dict(owner, &(PyGetSetDef){.get = PyObject_GenericGetDict});
 }
 
+static PyObject *note_other_owner(PyObject *module, PyObject *args) {
+    PyObject *owner, *table;
+    int failed = !PyArg_ParseTuple(args, "OO", &owner, &table) || note_owner(owner, table) < 0;
+    return failed ? NULL : Py_NewRef(Py_None);
+}
+
 static PyObject *all_but_tuples(PyObject *module, PyObject *args) {
     PyObject *found = PyObject_Call(get_objects, args, NULL);
     if (found == NULL) {
@@ -293,6 +299,7 @@ static PyMethodDef functions[] = {
     {"unusual_objects", unusual_objects, METH_NOARGS},
     {"watch_dicts_of", watch_dicts_of, METH_O},
     {"note_dict_of", note_dict_of, METH_O},
+    {"note_owner", note_other_owner, METH_VARARGS},
     {"all_but_tuples", all_but_tuples, METH_VARARGS},
     {NULL},
 };

@@ -38,5 +38,6 @@ owners: dict[int, Callable[[], Any] | None]
 def watch_dicts_of(cls: type, /) -> None:
     """Have each use of `__dict__` noted in `owners`, for all classes that have it in this way."""
 
+def note_owner(owner: object, table: object, /) -> None: ...
 def note_dict_of(owner: object, /) -> dict[str, Any]:
     """Return an object's `__dict__` without running its code, and note it."""

@@ -6,7 +6,6 @@ the gate are loaded, and the heap is searched for those that are older. Views ar
 object that owns their memory.
 """
 
-import ctypes
 import functools
 import gc
 from collections.abc import Iterator
@@ -57,7 +56,7 @@ class Census:
                 self._watched.add(cls)
             super(np.ndarray, cls).__init_subclass__(**options)  # type: ignore[misc]
 
-        _set_on_arrays("__init_subclass__", classmethod(on_new_class))
+        native.set_on_class(np.ndarray, "__init_subclass__", classmethod(on_new_class))
 
     def take_views(self, owner: object) -> list[Any]:
         """Return the live views of `owner`'s memory that are new or were given back."""
@@ -106,13 +105,6 @@ class Census:
 
 
 census = functools.cache(Census)
-
-
-def _set_on_arrays(name: str, attribute: object) -> None:
-    """Set an attribute of `np.ndarray` itself, which Python refuses to do."""
-    (names,) = gc.get_referents(vars(np.ndarray))
-    names[name] = attribute
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(np.ndarray))
 
 
 def _family(cls: type) -> Iterator[type]:

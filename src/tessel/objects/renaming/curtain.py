@@ -2,7 +2,8 @@
 
 A built-in container stays trapped until its contents are ready, and then gets them and its type
 back in one step. Any other object needs its type while it is filled. For that long its class has a
-`__getattribute__`, and other special methods, that make other threads wait.
+`__getattribute__`, and other special methods, that make other threads wait. A compiled class gets
+those from `_curtain`.
 """
 
 import collections
@@ -19,6 +20,7 @@ import numpy as np
 
 from tessel.client.threads import is_own
 from tessel.cpython import native
+from tessel.objects.renaming import _curtain
 from tessel.objects.renaming.memory import Region
 from tessel.values import arrays, hooks
 from tessel.values.nodes import ATOMS
@@ -29,6 +31,9 @@ _MAPPINGS = dict, collections.defaultdict, collections.OrderedDict
 _AT_ONCE = {*_SEQUENCES, *_MAPPINGS, set, types.SimpleNamespace, np.ndarray}
 _LOOKS = "__getattribute__", "__getitem__", "__len__", "__iter__", "__contains__", "__repr__"
 _waiting: set[int] = set()  # By id: the containers that stay trapped.
+#: For each filling under way: its objects' ids, the threads that must wait, and the lock.
+_fillings: list[tuple[set[int], set[int | None], Any]] = []
+_drawn: set[type] = set()  # Compiled classes.
 
 
 def refill(container: Any, contents: Any) -> bool:
@@ -74,6 +79,13 @@ def _steps(container: Any, cls: Any, contents: Any) -> list[tuple[Any, ...]]:
 hooks.refill = refill
 
 
+def _wait_until_filled(instance: object) -> None:
+    for keys, others, lock in [*_fillings]:
+        if id(instance) in keys and threading.get_ident() in others:
+            with lock:
+                pass
+
+
 @contextlib.contextmanager
 def hidden(instances: list[object], lock: Any) -> Iterator[Set[int]]:
     """Give the ids of those that must stay trapped.
@@ -84,16 +96,14 @@ def hidden(instances: list[object], lock: Any) -> Iterator[Set[int]]:
     if not (others := {thread.ident for thread in threads} - {threading.get_ident()}):
         yield frozenset()
         return
-    keys = set(map(id, instances))
+    classes = {native.real_type(each) for each in instances if each is not None}
     containers = {id(each) for each in instances if native.real_type(each) in _AT_ONCE}
 
     def draw(cls: type, name: str) -> None:
         usual = getattr(cls, name)
 
         def get(instance: object, /, *args: Any, **kwargs: Any) -> Any:
-            if id(instance) in keys and threading.get_ident() in others:
-                with lock:
-                    pass
+            _wait_until_filled(instance)
             return usual(instance, *args, **kwargs)
 
         own = vars(cls).get(name)
@@ -104,7 +114,15 @@ def hidden(instances: list[object], lock: Any) -> Iterator[Set[int]]:
             undo.callback(type.__setattr__, cls, name, own)
 
     with contextlib.ExitStack() as undo:
-        for cls, name in itertools.product(set(map(native.real_type, instances)), _LOOKS):
+        _fillings.append((set(map(id, instances)), others, lock))
+        undo.callback(_fillings.pop)
+        for cls in classes - _AT_ONCE - _drawn:
+            if cls.__flags__ & IMMUTABLE_TYPE:
+                _curtain.draw(cls, _wait_until_filled)
+                undo.callback(_curtain.lift, cls)
+                _drawn.add(cls)
+                undo.callback(_drawn.remove, cls)
+        for cls, name in itertools.product(classes, _LOOKS):
             if not cls.__flags__ & IMMUTABLE_TYPE and any(vars(c).get(name) for c in cls.__mro__):
                 with contextlib.suppress(TypeError):  # A compiled metaclass may forbid it.
                     draw(cls, name)

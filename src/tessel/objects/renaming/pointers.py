@@ -6,6 +6,7 @@ is searched only for a container that an older pointer was seen to point into.
 
 An object points into its `__dict__`. A module or a `SimpleNamespace` is born with that, and so is
 found in the same way. Any other can get one later, and is heard of as that is asked for or set.
+So is a `partial` that gives out its `keywords`.
 """
 
 import functools
@@ -15,6 +16,7 @@ import types
 from collections.abc import Sequence
 from typing import Any
 
+from tessel.cpython import native
 from tessel.objects.renaming import _heap
 from tessel.objects.renaming._heap import all_but_tuples, on_collection, targets, uninterrupted
 from tessel.objects.renaming._heap import let_go as let_go
@@ -24,6 +26,7 @@ _NAMES = ("iterator", "_keys", "_values", "_items", "mappingproxy", "managedbuff
 _COMPILED_MODULES = ("builtins", "collections", "_collections", "array", "itertools")
 _MAX_YOUNG, _SLACK = 4096, 4096
 _HEAP_TYPE = 1 << 9
+_keywords_of = vars(functools.partial)["keywords"].__get__
 
 
 @ByClass
@@ -76,6 +79,12 @@ def watch_dicts() -> None:
     for slots in {}, {"__slots__": ("__dict__",)}:
         _heap.watch_dicts_of(type("Probe", (), slots))
     _heap.watch_dicts_of(types.FunctionType)
+    native.set_on_class(functools.partial, "keywords", property(_note_keywords_of))
+
+
+def _note_keywords_of(partial: object) -> object:
+    _heap.note_owner(partial, keywords := _keywords_of(partial))
+    return keywords
 
 
 @functools.cache
@@ -84,6 +93,11 @@ def _note_older_dicts() -> None:
     for item in all_but_tuples():
         if _has_dict[type(item)]:
             _heap.note_dict_of(item)
+        if _is_partial[type(item)]:
+            _note_keywords_of(item)
+
+
+_is_partial = ByClass(lambda cls: issubclass(cls, functools.partial))
 
 
 @ByClass
@@ -92,12 +106,14 @@ def _has_dict(cls: type) -> bool:
 
 
 def _is_owned(table: object) -> bool:
-    """Say whether this is an object's `__dict__`."""
+    """Say whether this is an object's `__dict__`, or a partial's keywords."""
     _note_older_dicts()
     if id(table) not in _heap.owners:
         return False
     reference = _heap.owners.pop(id(table))
     holders = [reference()] if reference else gc.get_referrers(table)
+    if any(_is_partial[type(h)] and _note_keywords_of(h) is table for h in holders):
+        return True
     holders = [h for h in holders if _has_dict[type(h)] or type(h) is types.FunctionType]
     return any(_heap.note_dict_of(holder) is table for holder in holders)
 
