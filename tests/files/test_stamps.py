@@ -1,9 +1,11 @@
 """A task that runs again must give the same bytes, or a lost output could not be made again."""
 
 import marshal
+import shutil
 
 from tessel.trees import tree
 from tests.resume.jobs import Job
+from tests.support.clusters import running_cluster
 from tests.support.scripts import SCRIPT
 
 FREED = """
@@ -46,6 +48,40 @@ def test_bytes_do_not_depend_on_when_files_were_written(cluster, tmp_path):
     job.stop_part_way()
     job.edit(SCRIPT, "# ", "")
     assert job.finish()[1]["make"] == 1
+
+
+LOST = """
+    import os, random
+    from control import pause, ran
+    from tessel import *
+
+    @task
+    def make(run: WriteDir):
+        ran("make")
+        run.mkdir()
+        for name in random.SystemRandom().sample("abcdefghij", 10):
+            (run / name).write_text(name * 20_000)
+
+    @task
+    def count(run: ReadDir):
+        return len(os.listdir(run))
+
+    make(run := scratch())
+    barrier()
+    pause()
+    print(count(run))
+"""
+
+
+def test_files_that_come_in_any_order_are_made_again_with_every_copy_lost(tmp_path):
+    with running_cluster(tmp_path / "cluster", nodes=2, slots=1) as cluster:
+        job = Job(tmp_path, cluster.runner, {SCRIPT: LOST})
+        job.stop_part_way()
+        cluster.down()
+        for packs in list(tmp_path.glob("cluster/**/packs-1/*")):
+            shutil.rmtree(packs)
+        cluster.up()
+        assert job.finish()[1]["make"] == 1
 
 
 def test_stamps_are_no_part_of_what_the_disk_holds(tmp_path):

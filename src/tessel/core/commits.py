@@ -414,6 +414,14 @@ class Commits:
                 if ticket in timed
             )
             done.times = [(task, self._graph.times(task, is_sure=sure)) for task, sure in asking]
+        if self._graph.orders.size:  # An attempt that was taken back may have left one.
+            for task in tasks:
+                columns.order[task] = 0
+        if unit.outcome and (orders := unit.outcome.orders):
+            tickets = zip(tasks, places[0], strict=True)
+            done.orders = [(task, orders[ticket]) for task, ticket in tickets if ticket in orders]
+            for task, note in done.orders:
+                columns.order[task] = self._graph.orders.add(note)
         if self._graph.extents.bases:
             done.bases = self._bases_of(unit)
         if self._graph.has_grounds:

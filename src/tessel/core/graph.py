@@ -23,6 +23,7 @@ from tessel.core.blobs import Blobs
 from tessel.core.columns import fill, gather, runs, write
 from tessel.core.extents import Extents
 from tessel.core.fingerprints import Fingerprints, context
+from tessel.core.orders import Orders
 from tessel.core.seen_times import SeenTimes, seen_by
 from tessel.core.tables import (
     DONE,
@@ -70,7 +71,7 @@ def owners_of(rows: Sequence[int], tickets: list[int]) -> list[int]:
 class Graph:
     def __init__(self, extents: Extents, blobs: Blobs) -> None:
         self.tasks, self.versions, self.edges = Tasks(), Versions(), Edges()
-        self.arguments = Arguments()
+        self.arguments, self.orders = Arguments(), Orders()
         self.extents, self.blobs = extents, blobs
         self.fingerprints = Fingerprints(self.tasks, self.versions, self.edges, blobs)
         self.root = 0  #: A hash of the job's folder. It is the context of a task that names that.
@@ -105,6 +106,7 @@ class Graph:
             self.versions,
             self.edges,
             self.arguments,
+            self.orders,
             self.extents,
             self.blobs,
         ):

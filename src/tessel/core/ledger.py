@@ -43,6 +43,7 @@ class Done(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     grounds: list[tuple[int, Ground]] = []  #: Tasks that did not run on bare ground.
     bases: list[tuple[int, list[int]]] = []  #: Its extents that are recipes, each with its bases.
     times: list[tuple[int, SeenTimes]] = []  #: Tasks that may have read those of their inputs.
+    orders: list[tuple[int, bytes]] = []  #: By task; see `tessel.core.orders`.
 
 
 class Seen(msgspec.Struct, array_like=True, gc=False):

@@ -32,6 +32,7 @@ class Tasks(Table):
     constant: Column  #: If it is one, what its outputs are known by; see `fingerprints`.
     record: Column  #: The earlier run's record that it was skipped for,
     epoch: Column  #: and the last run that ran that.
+    order: Column  #: Once it is done: its position in `Orders`, or 0.
     floor: Column  #: See `Report.floor`.
     last_user: Column  #: Of undeclared files: its own ticket or an ancestor's. 0 until asked for.
     state: "Cells"  #: Only `Graph` changes it.
@@ -50,6 +51,7 @@ class Tasks(Table):
         **dict.fromkeys(("pace", "floor", "last_user"), "i"),
         "arguments": "q",
         "level": "q",
+        "order": "q",
         "fingerprint": "Q",
         "constant": "Q",
         "state": "B",

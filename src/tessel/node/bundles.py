@@ -130,6 +130,7 @@ def _excerpt(
     piece.retired, piece.remade = body.retired, body.remade
     piece.given = {t: body.given[t] for call in calls if (t := call.ticket) in body.given}
     piece.starts = {t: body.starts[t] for call in calls if (t := call.ticket) in body.starts}
+    piece.orders = {t: body.orders[t] for call in calls if (t := call.ticket) in body.orders}
     read = {version for call in calls for version in call.inputs}
     for version in read.union(piece.starts.values(), *piece.given.values()):
         if version in body.inline:
@@ -174,6 +175,7 @@ def _merge(pieces: list[tuple[list[int], Finished]]) -> Finished:
         ],
         went_outside=any(outcome.went_outside for outcome in outcomes),
         timed=dict(pair for outcome in outcomes for pair in outcome.timed.items()),
+        orders=dict(pair for outcome in outcomes for pair in outcome.orders.items()),
         rooted=[version for outcome in outcomes for version in outcome.rooted],
         placed=[ticket for outcome in outcomes for ticket in outcome.placed],
         raised=[ticket for outcome in outcomes for ticket in outcome.raised],

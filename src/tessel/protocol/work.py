@@ -115,6 +115,8 @@ class Body(Record):
     remade: list[int] = msgspec.field(default_factory=list)  #: Tickets of tasks that are done.
     #: By ticket: one more input, with the state that the call starts from; see `values.residue`.
     starts: dict[int, int] = msgspec.field(default_factory=dict)
+    #: For each of `remade`: what its outcome had, or nothing.
+    orders: dict[int, bytes] = msgspec.field(default_factory=dict)
 
     def reports(self, stored: list["Stored"]) -> list[int]:
         tickets = {call.ticket for call in self.calls}
@@ -226,6 +228,8 @@ class Outcome(Record):
     went_outside: bool = False  #: A call connected to a server, or changed an untracked path.
     #: The tickets of calls that may have read an input's time, and whether that is sure.
     timed: dict[int, bool] = msgspec.field(default_factory=dict)
+    #: By ticket: when calls wrote their files; see `worker.files.order`.
+    orders: dict[int, bytes] = msgspec.field(default_factory=dict)
 
 
 class Finished(Message):

@@ -54,6 +54,7 @@ class Inputs:
     def __init__(self, body: Body, extents: list[tuple[str, int]]) -> None:
         self._inline, self._places, self.extents = body.inline, body.places, extents
         self._recipes, self._fleeting, self.expected = body.recipes, body.fleeting, body.expected
+        self.orders = body.orders
         self._pinned: dict[str, int] = {}
 
     def pin(self) -> None:
@@ -205,6 +206,7 @@ class Outputs:
         self.placed: list[int] = []  #: As in an `Outcome`.
         self.rooted: list[int] = []
         self.timed: dict[int, bool] = {}
+        self.orders: dict[int, bytes] = {}
         self.raised: list[int] = []
         self.is_doubtful = False
         self.bases: dict[int, list[int]] = {}

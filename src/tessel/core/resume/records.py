@@ -15,6 +15,7 @@ from tessel.core.copies import Copies, Pack
 from tessel.core.extents import FREED, Extents
 from tessel.core.fingerprints import Fingerprints
 from tessel.core.ledger import Batch, Done, Seen
+from tessel.core.orders import Orders
 from tessel.core.seen_times import SeenTimes
 from tessel.protocol.ground import Ground
 
@@ -66,6 +67,7 @@ class Records(Table):
     epoch: Column  #: Of the last run that ran it, if only to make an output again.
     context: Column  #: 0 unless its results may depend on that.
     timed: Column  #: Its position in `times`.
+    order: Column  #: As in `Tasks`.
     place: Column  #: Its task number in its own run.
     under: Column  #: The record that had that place before.
     met: Column  #: Whether it has met its call, or never can.
@@ -73,10 +75,11 @@ class Records(Table):
     LAYOUT: ClassVar = {
         **dict.fromkeys(("first", "batch", "epoch", "place", "under", "timed"), "i"),
         "context": "Q",
+        "order": "q",
         "met": "B",
     }
 
-    def __init__(self, fingerprints: Fingerprints, extents: Extents) -> None:
+    def __init__(self, fingerprints: Fingerprints, extents: Extents, orders: Orders) -> None:
         super().__init__()
         self.count = self.first[1] = self.end_place = 1
         self.batch[0] = VOID
@@ -89,7 +92,7 @@ class Records(Table):
         self.varying: set[str] = set()  #: Names of functions.
         self.seen: dict[int, Seen] = {}  #: The failures that calls can find.
         self._failed: set[int] = set()  # While loading: the others.
-        self._fingerprints, self._extents = fingerprints, extents
+        self._fingerprints, self._extents, self._orders = fingerprints, extents, orders
         self._batches = self._evicted_at = self._varied_at = 0
 
     def versions(self, records: list[int]) -> Sequence[int]:
@@ -135,6 +138,10 @@ class Records(Table):
             self.times += positions
             for task, seen in times:
                 self.timed[by_task[task]] = positions[seen]
+        if orders := [entry for unit in batch.units for entry in unit.orders]:
+            by_task = dict(zip(tasks, new, strict=True))
+            for task, note in orders:
+                self.order[by_task[task]] = self._orders.add(note)
         if self.count > self._evicted_at + _EVICTED_AFTER:
             self._evicted_at = self.count
             self.evict()
@@ -217,6 +224,7 @@ class Records(Table):
         super().evict()
         self.results.evict()
         self.places.evict()
+        self._orders.evict()
 
     def _place(self, new: range, tasks: list[int]) -> None:
         self.end_place = max(self.end_place, max(tasks, default=0) + 1)

@@ -41,7 +41,7 @@ class Resume:
         #: Each is a version's checksum, xor the token of a path as that version left it.
         self._left: set[int] = set()
         self.notes: dict[str, bytes] = {}
-        self._graph, self._records = graph, Records(graph.fingerprints, graph.extents)
+        self._graph, self._records = graph, Records(graph.fingerprints, graph.extents, graph.orders)
         self._ledger, self._outbox = ledger, outbox
         self._levels = Levels(self._records, ledger)
         self._reasons = Reasons(graph, self._records, outbox, is_reused=since > 1)
@@ -287,6 +287,8 @@ class Resume:
         for name in Results.LAYOUT:
             copy(getattr(records.results, name), rows, getattr(graph.versions, name), versions)
         scatter(graph.tasks.epoch, tasks, gather(records.epoch, found))
+        if graph.orders.size:
+            scatter(graph.tasks.order, tasks, gather(records.order, found))
         if remade := records.remade:
             pairs = zip(versions, rows, strict=True)
             graph.remade.update({version: remade[row] for version, row in pairs if row in remade})

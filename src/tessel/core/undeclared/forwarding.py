@@ -109,7 +109,8 @@ class Forwarding:
         body.untracked, body.retired = self.untracked, retired
         if revived:
             body.remade = [graph.tasks.ticket[task] for task in plan.tasks if task in revived]
-            plan.needed.update(filter(self._is_there, body.remade))  # See `worker.files.order`.
+            places = ((t, graph.tasks.order[graph.versions.producer[t]]) for t in body.remade)
+            body.orders = {ticket: graph.orders.at(at) if at else b"" for ticket, at in places}
         self.reserve.prepare(plan)
         self.priming.prepare(plan, revived)
         if not self._order.last_user:

@@ -98,7 +98,7 @@ class Collector:
         self._reviewed: list[order.Output] = []
         found = [(use, v, self._review(use, v, failed)) for v, use in enumerate(written, first)]
         if note := layout.order.stamp(self._reviewed):
-            self._notes.append((order.NOTE, note))
+            self._outputs.orders[call.ticket] = note
         changes = [(use, each) for use, _, each in found if isinstance(each, dict)]
         blind = [use.real for use in written if use.mode & REPLACES and not use.sources]
         if note := inodes.fates(changes, sorted({*layout.occupied, *blind}), self.unlinked):

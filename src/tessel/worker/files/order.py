@@ -1,19 +1,15 @@
 """When each of a call's outputs was written, with no reading of a clock; see `tree.Stamp`."""
 
-import marshal
 from functools import cached_property
 from typing import NamedTuple
 
 from tessel.protocol.work import Call
-from tessel.values.report import read_report
 from tessel.values.times import squeeze, unsqueeze
-from tessel.values.uses import Uses
 from tessel.worker.files.dating import Dating
 from tessel.worker.files.stamps import NOW, Stamper, When
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
-NOTE = "times"
 #: How far before the call some of its inputs were made, by position; and each output's times.
 _Note = tuple[dict[int, int], list[list[When]]]
 
@@ -44,8 +40,10 @@ class Order:
         return 0 if source == other else self._back(source) - self._back(other)
 
     def stamp(self, outputs: list[Output]) -> bytes:
-        """Return a note for the ticket, if another attempt could come to other stamps."""
+        """Return a note for the ledger, if another attempt could come to other stamps."""
         times = self._times(outputs)
+        if self._call.ticket in self._inputs.orders:
+            times = [dict.fromkeys(own, NOW) for own in times]
         for own, earlier in zip(times, self._earlier[1], strict=False):
             own.update(zip(sorted(own), earlier, strict=False))
         for (_, version, source, stamper, files, _), own in zip(outputs, times, strict=True):
@@ -91,10 +89,8 @@ class Order:
 
     @cached_property
     def _earlier(self) -> _Note:
-        """A call that is done, and runs again, is given its own ticket."""
-        if self._inputs.has(ticket := self._call.ticket):
-            notes = read_report(Uses.load(self._inputs.read(ticket))[1]).files
-            if note := dict(marshal.loads(notes) if notes else ()).get(NOTE):
-                earlier: _Note = unsqueeze(note)
-                return earlier
+        """A call that is done, and runs again, is given its own note."""
+        if note := self._inputs.orders.get(self._call.ticket):
+            earlier: _Note = unsqueeze(note)
+            return earlier
         return {}, []

@@ -1,7 +1,7 @@
 """What a task did to each file of an output, apart from its bytes; see `tree.Stamp`.
 
 A task that runs again must give the same bytes, but the order of its writes and the times that it
-copies depend on clocks. So its ticket has a note of those, which a later attempt follows.
+copies depend on clocks. So the ledger has a note of those, which a later attempt follows.
 """
 
 import os
