@@ -1,9 +1,13 @@
 /* Hearing of each use of a `defaultdict` that depends on which keys it has; see `defaults`.
  *
  * The class gets methods of its own for those that it inherits from `dict`. Each tells the table's
- * listener, if it has one, and then does as before. So no table changes its type.
+ * listener, if it has one, and then does as before. So no table changes its type. Compiled libraries
+ * can go round those methods, so they get stand-ins for the interpreter's readers of dicts.
  */
 #include "../_common.h"
+
+#define PROTECT(...) (mprotect((void *)__VA_ARGS__) ? -errno : 0)
+#include "../_elf.h"
 
 typedef struct {
     PyObject_HEAD
@@ -160,6 +164,87 @@ DEFINE_VIEW(Keys)
 DEFINE_VIEW(Values)
 DEFINE_VIEW(Items)
 
+static int is_in_our_package(void *code) {
+    Dl_info ours, theirs;
+    if (!dladdr(&listeners, &ours) || !dladdr(code, &theirs)) {
+        return 0;
+    }
+    size_t length = strrchr(ours.dli_fname, '/') - strlen("values") - ours.dli_fname;
+    return !strncmp(ours.dli_fname, theirs.dli_fname, length);
+}
+
+static int tell_of_bypass(PyObject *table, void *caller) {
+    if (!table || PyDict_CheckExact(table) || PyErr_Occurred() || !listener_of(table) ||
+        is_in_our_package(caller)) {
+        return 0;
+    }
+    return has_failed(PyObject_CallMethod(listener_of(table), "before_bypass", "(O)", table));
+}
+
+/* Each with what it returns if it fails. All take a dict and up to four more words. */
+/* clang-format off */
+#define EACH_READER(DO) \
+    DO(PyDict_Next, 0) DO(_PyDict_Next, 0) DO(PyDict_Size, -1) DO(PyDict_Keys, 0) \
+    DO(PyDict_Values, 0) DO(PyDict_Items, 0) DO(PyDict_Contains, -1) DO(PyDict_GetItem, 0) \
+    DO(PyDict_GetItemWithError, 0) DO(PyDict_GetItemString, 0) DO(_PyDict_GetItem_KnownHash, 0) \
+    DO(PyDict_GetItemRef, -1) DO(PyDict_GetItemStringRef, -1) DO(PyDict_ContainsString, -1)
+/* clang-format on */
+
+typedef intptr_t Reader(PyObject *, void *, void *, void *, void *);
+
+#define DEFINE_READER(name, failure)                                                               \
+    static Reader *old_##name;                                                                     \
+    static intptr_t new_##name(PyObject *table, void *a, void *b, void *c, void *d) {              \
+        int is_stopped = tell_of_bypass(table, __builtin_return_address(0));                       \
+        return is_stopped ? failure : old_##name(table, a, b, c, d);                               \
+    }
+EACH_READER(DEFINE_READER)
+
+static uintptr_t stand_in_for(uintptr_t function) {
+#define MATCH(name, failure) function == (uintptr_t)old_##name ? (uintptr_t)new_##name:
+    return !function ? 0 : EACH_READER(MATCH) 0;
+}
+
+static long rebind(const Library *library, int table, int bytes) {
+    const ElfW(Rela) *entry = (void *)absolute(library->info, library->tags[table]);
+    long error = 0;
+    for (size_t count = library->tags[bytes] / sizeof *entry; count-- && !error; entry++) {
+        uintptr_t *slot = (uintptr_t *)(library->info->dlpi_addr + entry->r_offset);
+        const char *name = library->names + library->symbols[ELF64_R_SYM(entry->r_info)].st_name;
+        if (strstr(name, "PyDict_") && stand_in_for(*slot)) {
+            error = store(library, slot, stand_in_for(*slot));
+        }
+    }
+    return error;
+}
+
+/* The interpreter's symbols are for libraries that are loaded later. Its own calls stay. */
+static int redirect_readers(struct dl_phdr_info *info, size_t size, void *unused) {
+    Library library;
+    if (!read_library(&library, info)) {
+        return 0;
+    }
+    if (!segment_at(info, PT_LOAD, (uintptr_t)old_PyDict_Next)) {
+        return rebind(&library, DT_JMPREL, DT_PLTRELSZ) ?: rebind(&library, DT_RELA, DT_RELASZ);
+    }
+    long error = 0;
+    for (size_t at = 0, count = count_symbols(&library); at < count && !error; at++) {
+        ElfW(Sym) *symbol = &library.symbols[at];
+        uintptr_t own = stand_in_for(info->dlpi_addr + symbol->st_value);
+        if (own && is_defined_function(symbol)) {
+            error = store(&library, (uintptr_t *)&symbol->st_value, own - info->dlpi_addr);
+        }
+    }
+    return error;
+}
+
+static int install_readers(void) {
+#define FIND(name, failure) old_##name = dlsym(RTLD_DEFAULT, #name);
+    EACH_READER(FIND)
+    errno = -dl_iterate_phdr(redirect_readers, NULL);
+    return errno && has_failed(PyErr_SetFromErrno(PyExc_OSError));
+}
+
 static int replace(PyMethodDef *definition, PyObject **old) {
     *old = PyObject_GetAttrString((PyObject *)Table, definition->ml_name);
     PyObject *method = *old ? PyDescr_NewMethod(Table, definition) : NULL;
@@ -187,7 +272,7 @@ static int install(void) {
     EACH_METHOD(REPLACE)
     REPLACE(__missing__, value)
     Table->tp_flags |= Py_TPFLAGS_IMMUTABLETYPE;
-    return status;
+    return status || install_readers();
 }
 
 static PyObject *add_listener(PyObject *module, PyObject *args) {

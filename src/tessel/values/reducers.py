@@ -10,6 +10,7 @@ import array
 import collections
 import ctypes
 import functools
+import gc
 import importlib
 import io
 import operator
@@ -25,7 +26,7 @@ from typing import Any, TypeVar
 import cloudpickle
 import numpy as np
 
-from tessel.values import arrays, caches, finalizers, foreign, handles
+from tessel.values import _defaults, arrays, caches, finalizers, foreign, handles
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import by_class, find_compiled, find_import, is_user_class
 
@@ -482,6 +483,12 @@ def _mapping_view(kind: str, mapping: Any) -> Any:
     return getattr(mapping, kind)()
 
 
+def _reduce_mapping_view(kind: str, as_dict: Callable[[Any], Any], view: Any) -> Reduction:
+    """A view shows the keys that tasks add to its table; see `values.defaults`."""
+    [table] = gc.get_referents(view)
+    return _mapping_view, (kind, table if id(table) in _defaults.listeners else as_dict(view))
+
+
 def _reduce_long_double(value: np.generic) -> Reduction:
     data = arrays.without_junk(np.asarray(value)).tobytes()
     return value.__reduce__()[0], (value.dtype, data)
@@ -491,9 +498,11 @@ _RULES: dict[type, Callable[[Any], Any]] = {
     **dict.fromkeys([np.longdouble, np.clongdouble], _reduce_long_double),
     types.MethodType: lambda method: (types.MethodType, (method.__func__, method.__self__)),
     types.MappingProxyType: lambda proxy: (types.MappingProxyType, (dict(proxy),)),
-    type({}.keys()): lambda view: (_mapping_view, ("keys", dict.fromkeys(view))),
-    type({}.values()): lambda view: (_mapping_view, ("values", dict(enumerate(view)))),
-    type({}.items()): lambda view: (_mapping_view, ("items", dict(view))),
+    type({}.keys()): functools.partial(_reduce_mapping_view, "keys", dict.fromkeys),
+    type({}.values()): functools.partial(
+        _reduce_mapping_view, "values", lambda view: dict(enumerate(view))
+    ),
+    type({}.items()): functools.partial(_reduce_mapping_view, "items", dict),
     memoryview: _reduce_view,
     weakref.WeakKeyDictionary: _reduce_weak_keys,
     np.vectorize: _reduce_vectorized,

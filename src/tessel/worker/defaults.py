@@ -70,6 +70,8 @@ class _Listener:
         self._use.is_listed = True
         _defaults.listeners.pop(id(table), None)
 
+    before_bypass = before_listing
+
     def before_miss(self, table: Any, key: Any) -> None:
         if self._missed is None or len(self._missed) >= _MOST_MISSES:
             self.before_listing(table)

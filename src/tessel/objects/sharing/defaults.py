@@ -65,12 +65,16 @@ class _Copy(NamedTuple):
 class _Listener:
     """Of one of the script's tables."""
 
-    def __init__(self, copy: _Copy, last_call: int, catch_up: Callable[[Any], None]) -> None:
+    def __init__(self, copy: _Copy, last_call: int, catch_up: Callable[..., None]) -> None:
         self.copy, self.last_call, self._catch_up = copy, last_call, catch_up
         self.site: Site | None = None
 
     def before_listing(self, table: Any) -> None:
         self._catch_up(table)
+
+    def before_bypass(self, table: Any) -> None:
+        """Compiled code may have taken the table's size by now."""
+        self._catch_up(table, may_grow=False)
 
     def before_miss(self, table: Any, key: Any) -> None:
         self._catch_up(table)
@@ -202,11 +206,11 @@ class Defaults:
         listener: _Listener = _defaults.listeners[id(table)]
         return listener
 
-    def _on_use(self, table: Any) -> None:
+    def _on_use(self, table: Any, *, may_grow: bool = True) -> None:
         if not (self._lock._is_owned() or is_own_thread()):
-            self._update(table)
+            self._update(table, may_grow=may_grow)
 
-    def _update(self, table: Any) -> None:
+    def _update(self, table: Any, *, may_grow: bool = True) -> None:
         listener: _Listener = _defaults.listeners[id(table)]
         link, log = self._link, listener.copy.log
         if listener.site and listener.last_call >= link.settled:
@@ -221,6 +225,11 @@ class Defaults:
             if lacking := listener.copy.lacking():
                 for entry in (each for _, each in lacking if not each.data):
                     raise TaskMisuse(_problem(entry.site, "this line"))
+                if not may_grow:
+                    raise TaskMisuse(
+                        f"a look-up in {_describe(lacking[0][1].site)} has added a key to a"
+                        " defaultdict that compiled code reads in this line. Take its `len` first"
+                    )
                 with self._filling({id(table)}):
                     defaults.merge(table, [(at, each.key, each.value) for at, each in lacking])
             for _, entry in lacking:
