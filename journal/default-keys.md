@@ -27,8 +27,12 @@ on timing, and a resume would redo done calls. The order of keys needs no wait: 
 - *A view needs no hook.* `keys = table.keys()` may come before the call. The hook on views then took Tessel's own
   `dict.items(table)` for a listing, in every task. A test now counts runs.
 
-**What is left.** Compiled code in a task can read the storage without any method. Running again every call whose copy lacked a key
-would cover that, and make serial each ensemble whose members miss different keys. A key that equals only itself is refused if
+**Compiled code** can read the storage without any method. Running again every call whose copy lacked a key would cover that, and
+make serial each ensemble whose members miss different keys. So libraries' imports of `PyDict_Next` and its like are bound to
+stand-ins, and such a read counts as a listing. The script refuses it if keys are lacking, since the code may have sized a buffer by
+then. A macro gives the size unheard, so an empty table counts as listed in a task, and is waited for before a library's call.
+
+**What is left.** From Python 3.13, `list` reads an older view's table unheard. A key that equals only itself is refused if
 the table is listed. That was right before, where the text showed it.
 
 **Cost.** A loop that takes `len(table)` between calls which carry the table waits for each, with a notice.

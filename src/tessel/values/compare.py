@@ -8,6 +8,7 @@ entries that a `defaultdict` makes, and a library's own rearranging of equal con
 import collections
 import contextlib
 import functools
+import gc
 import inspect
 import itertools
 import sys
@@ -26,6 +27,7 @@ from tessel.values.nodes import ATOMS
 from tessel.values.parts import is_stream, parts
 
 _ABSENT = object()
+_VIEWS: tuple[type, ...] = type({}.keys()), type({}.values()), type({}.items())
 _BAGS = "types", "argparse"  # Their classes hold the user's own attributes.
 
 
@@ -68,6 +70,8 @@ class _Comparison:
             return None if old.__name__ == new.__name__ else ""
         if isinstance(old, collections.defaultdict):
             return self._entries(dict(old), self._without_defaults(old, new))
+        if cls in _VIEWS and isinstance(gc.get_referents(old)[0], collections.defaultdict):
+            return self.values(*gc.get_referents(old, new))
         if reducers.has_users_pickle(cls):
             return self._unabridged(old, new)
         found = self._attributes(old, new) if reducers.is_plain(cls) else self._reduced(old, new)

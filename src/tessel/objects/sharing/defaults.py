@@ -153,6 +153,11 @@ class Defaults:
                 reached += map(value_of, dict.values(item) if isinstance(item, dict) else item)
         self.catch_up(reached)
 
+    def before_compiled_code(self, value: Any) -> None:
+        """The same for empty ones anywhere, since no hook hears it find that a table is empty."""
+        if _defaults.listeners:
+            self.catch_up(each for each in defaults.outermost(value) if not dict.__len__(each))
+
     def accepts(self, report: Report, data: bytes, starts: Starts) -> bool:
         """Say whether a call had all the keys that it needed. If not, it is to run again."""
         uses, site = defaults.decode_uses(data), self._sites.by_number[report.site]

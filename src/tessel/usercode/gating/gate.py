@@ -254,6 +254,8 @@ def _checked_values(function: Any, values: tuple[Any, ...]) -> tuple[Any, ...]:
         paths = _files is not None and _files.active and kinds.may_open_files(function)
         if _waiter is not None and (paths or holds_stand_ins(values)):
             values = _waiter.sync(values, paths=paths)
+            if kinds.may_have_compiled_part(function):
+                _waiter.aliases.defaults.before_compiled_code(values)
         elif paths and _files is not None:
             lists = (item if type(item) in (list, tuple) else (item,) for item in values)
             items = itertools.chain.from_iterable(lists)

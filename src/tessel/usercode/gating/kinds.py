@@ -155,6 +155,12 @@ def of_callable(function: Any) -> int:
     return _LIBRARY | paths | foreign | (DEFINITION if takes_functions else 0)
 
 
+def may_have_compiled_part(function: Any) -> bool:
+    """Those of the standard library's modules are named as `_json` is."""
+    package = package_of(function)
+    return package not in sys.stdlib_module_names or f"_{package.lstrip('_')}" in sys.modules
+
+
 def _is_foreign(function: Any, package: str) -> bool:
     """Say whether a call may lead to compiled code other than Python's and NumPy's."""
     if is_builtin(function) and not function.__module__:
