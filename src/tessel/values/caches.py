@@ -13,13 +13,11 @@ import datetime
 import enum
 import functools
 import gc
-import itertools
 import marshal
 import operator
-import sys
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePath
-from types import CodeType
+from types import CodeType, FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any
 
 from xxhash import xxh3_64_intdigest as hash64
@@ -27,7 +25,6 @@ from xxhash import xxh3_64_intdigest as hash64
 from tessel.cpython.bytecode import summarize
 from tessel.values import hooks
 from tessel.values.catalog import catalog
-from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, marshalled_list
 from tessel.values.residue import Lookups, Variable
@@ -43,8 +40,7 @@ PLACE = "entries"
 _FIRST_ENTRIES = 256
 _MAX_FILLS_TOLD = 32  #: Of one cache, beside those that print or open a file.
 _PRINTING = frozenset({"print", "write", "debug", "info", "warning", "error"})
-_MAX_OWN_KEYS = 8  #: Of the newest entries whose keys hold an object of the user's.
-_MAX_OWN_BYTES = 2**17  #: Of one of those, which even calls that never use it carry.
+_MAX_DEPTH = 8  #: Of a recursion's levels that have a frame which looks for a spare entry.
 _INNER = "__tessel_inner__"
 _CONSTANTS = (PurePath, enum.Enum, datetime.date, datetime.timedelta, range, type)
 
@@ -158,8 +154,9 @@ class _Original(Watched):
         self._first: list[Entry] = []
         self._others: list[Entry] = []
         self._spare: list[bytes] = []  # Each entry, marshalled.
-        self._owned: list[Entry] = []  # Those whose keys hold objects that equal only themselves.
-        self._sent: list[Entry] = []  # Of those.
+        #: Those whose keys hold objects that equal only themselves, by the id of the first.
+        self.owned: dict[int, list[Entry]] = {}
+        self._sent: list[Entry] = []  # Of those, with the call that is being submitted.
 
     def _clear(self) -> None:
         super()._clear()
@@ -167,15 +164,24 @@ class _Original(Watched):
 
     def refresh(self) -> None:
         """Keep the place's value the same object for as long as the entries are the same."""
-        has_changed = self._read_entries()
-        # No call should wait for another's write to an object that it may never look up.
-        sent = [entry for entry in self._owned if not any(map(hooks.is_pending, _given(entry)))]
-        if not has_changed and len(sent) == len(self._sent) and _starts_with(sent, self._sent):
-            return
-        self._sent = sent
+        if self._read_entries():
+            self._make_place()
+
+    def send_for(self, ids: list[int]) -> bool:
+        """Have a call bring the entries for these objects, and say whether that is a change."""
+        found = (entry for key in dict.fromkeys(ids) for entry in self.owned.get(key, ()))
+        has_all = set(ids).issuperset
+        sent = [entry for entry in found if has_all(map(id, _identities(entry[:2])))]
+        if has_changed := len(sent) != len(self._sent):
+            first, *rest = self.table[PLACE]
+            self.table[PLACE], self._sent = [first, *sent, *rest[len(self._sent) :]], sent
+        return has_changed
+
+    def _make_place(self) -> None:
+        self._sent = []
         self.table.clear()
         if self._keys:
-            self.table[PLACE] = [marshal.dumps(self._first, MARSHAL_VERSION), *self._others, *sent]
+            self.table[PLACE] = [marshal.dumps(self._first, MARSHAL_VERSION), *self._others]
         if self._spare:  # As an array, it is soon neither hashed nor copied at each call.
             from numpy import frombuffer
 
@@ -188,23 +194,21 @@ class _Original(Watched):
         if misses == self._misses:
             return False
         self._misses, (stored, by_key) = misses, _parts(self.cache)
-        # A recursion's cache may be a huge table, and has nowhere to look for a spare entry.
-        keys = list(itertools.islice(stored, None if self._is_watched else _FIRST_ENTRIES))
+        keys = list(stored)
         results = list(map(by_key.__getitem__, keys))
         known = len(self._keys)
         if not (_starts_with(keys, self._keys) and _starts_with(results, self._results)):
             known, self._first, self._others, self._spare = 0, [], [], []
-            self._owned = []
+            self.owned = {}
         elif known == len(keys):
             return False
         self._keys, self._results, typed = keys, results, self.cache.cache_parameters()["typed"]
         for at in range(known, len(keys)):
             entry = (*_arguments(keys[at], typed), results[at])
             if not _is_atomic(entry):
-                if _is_constant(entry[:2]):
-                    self._others.append(entry)
-                elif at >= len(keys) - _MAX_OWN_KEYS and _can_be_found_again(entry):
-                    self._owned = [*self._owned, entry][-_MAX_OWN_KEYS:]
+                if _can_travel(entry):
+                    own = next(map(id, _identities(entry[:2])), None)
+                    (self.owned.setdefault(own, []) if own else self._others).append(entry)
             elif at < _FIRST_ENTRIES:
                 self._first.append(entry)
             else:
@@ -227,6 +231,7 @@ class Copy(Watched):
         super().__init__(cache, inner)
         #: What tasks have made here that can change, or that no other process may make again.
         self.kept: dict[Kept, None] = {}
+        self._depth, self._looking = 0, self._look_for_spare  # It must outlive a change of aim.
 
     def _clear(self) -> None:
         super()._clear()
@@ -294,7 +299,23 @@ class Copy(Watched):
         try:
             _replay(made, self.cache, self._inner)
         finally:
-            _aim(self._inner, self._usual)
+            must_look = self._spare is not None and not self._is_watched
+            _aim(self._inner, self._looking if must_look else self._usual)
+
+    def _look_for_spare(self, /, *args: Any, **kwargs: Any) -> Any:
+        """A deep recursion has no room for more frames, so its cache gets all spare entries."""
+        with contextlib.suppress(_Missing):
+            return self._spare_cache()(*args, **kwargs)
+        if self._depth == _MAX_DEPTH:
+            try:
+                _replay(marshal.loads(self._spare[1]), self.cache, self._inner)
+            finally:
+                _aim(self._inner, self._function)
+        self._depth += 1
+        try:
+            return self._function(*args, **kwargs)
+        finally:
+            self._depth -= 1
 
     def _spare_cache(self) -> Any:
         checksum, data = self._spare
@@ -334,6 +355,12 @@ def table(cache: Any) -> dict[str, Any]:
     if type(known := _known[id(cache)]) is _Original:
         known.refresh()
     return known.table  # type: ignore[no-any-return]
+
+
+def keyed_by_objects(places: Iterable[tuple[Any, str]]) -> list[_Original]:
+    """Return those among these places' owners that have entries which only some calls need."""
+    found = (_known[id(owner)] for owner, _ in places if type(owner) is Cache and table(owner))
+    return [each for each in found if type(each) is _Original and each.owned]
 
 
 def empty_storage(definitions: list[Any]) -> list[dict[Any, Any]]:
@@ -425,22 +452,22 @@ def _given(entry: Entry) -> list[Any]:
     return [*entry[0], *(value for _, value in entry[1])]
 
 
-def _can_be_found_again(entry: Entry) -> bool:
-    """Say whether an entry can travel in a call, which makes one copy of each of its objects."""
-    from tessel.values import members  # Not earlier: it imports this module.
+def _identities(key: Any) -> Iterator[Any]:
+    """Yield the objects in a key that a task can have only if its call brings them."""
+    cls: Any = type(key)
+    if issubclass(cls, tuple | frozenset):
+        for item in key:
+            yield from _identities(item)
+    elif cls.__hash__ is object.__hash__ or hooks.is_pending(key):
+        is_code = issubclass(cls, type | FunctionType | ModuleType) or cls.__module__ == "numpy"
+        if not (is_code or cls in ATOMS):
+            yield key
 
-    for item in _given(entry):
-        if not (_is_constant(item) or _is_own_key(item)):
-            return False
-    try:
-        inside = members.mutable_objects([entry], members.stop_at_pending)
-    except CannotTravel:
-        return False
-    array = sys.modules["numpy"].ndarray
-    sizes = (
-        each.nbytes if issubclass(type(each), array) else sys.getsizeof(each) for each in inside
-    )
-    return sum(sizes) <= _MAX_OWN_BYTES
+
+def _can_travel(entry: Entry) -> bool:
+    from tessel.values.encoder import can_travel  # Not earlier: it imports this module.
+
+    return can_travel(entry)
 
 
 def _starts_with(items: list[Any], start: list[Any]) -> bool:

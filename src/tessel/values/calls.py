@@ -18,7 +18,7 @@ from types import FunctionType
 from typing import Any, Protocol
 
 from tessel.protocol.work import Kind
-from tessel.values import builtin, codec, definitions, nodes, process, reach
+from tessel.values import builtin, caches, codec, definitions, nodes, process, reach
 from tessel.values._marshal import dumps_within
 from tessel.values._walker import is_flat
 from tessel.values.arrays import INLINE_BYTES
@@ -207,7 +207,10 @@ class PackedTask:
         program = self.program
         state = None if program.is_current() else program.refresh()
         while True:
-            encoder, found = TableEncoder(self.packer.refer, skips_containers), program.reach
+            found, refer, met = program.reach, self.packer.refer, [*args, *kwargs.values()]
+            if keyed := found.dynamic and caches.keyed_by_objects(found.dynamic.values()):
+                refer = functools.partial(_noting, met, refer)
+            encoder = TableEncoder(refer, skips_containers)
             bound = starmap(definitions.read, found.dynamic.values()) if found.dynamic else ()
             try:
                 call = encoder.call(writes, bound, self.function, args, kwargs, known, files)
@@ -216,6 +219,10 @@ class PackedTask:
                 continue
             except RecursionError:
                 raise CannotTravel(codec.TOO_DEEP, f"an argument of {program.name}") from None
+            if keyed:
+                ids = [*map(id, met), *map(id, encoder.objects)]
+                if [cache for cache in keyed if cache.send_for(ids)]:
+                    continue
             if catalog.is_tracking and program is self.program:
                 held = self.packer.holdings.of(encoder.positions)
                 if (variant := program.variant(encoder.found, held)) is not program:
@@ -225,6 +232,8 @@ class PackedTask:
             may_be_stale = encoder.found or (encoder.positions and found.epoch != catalog.epoch)
             if not (may_be_stale and program.widen(encoder)):
                 break
+        for cache in keyed or ():
+            cache.send_for([])
         if program.is_current is never:
             call[_STATE] = program.select(state or program.capture())
         inputs, checksums = encoder.inputs, _EMPTY
@@ -312,6 +321,11 @@ class PackedTask:
             list(map(spill, positional)),
             keywords and {name: spill(node) for name, node in keywords.items()},
         )
+
+
+def _noting(met: list[Any], refer: Refer, item: Any) -> Any:
+    met.append(item)
+    return refer(item)
 
 
 def _dumps_if_inline(call: list[Any]) -> bytes | None:
