@@ -22,7 +22,8 @@ Each module that reads a task's text was given a script that misleads it; see `t
 | Running the call again with other contents | It doubles the work, and misses `if out == 3`. |
 | Always `ReadWrite` | Members that share one buffer would be serial. |
 
-The proof's cost: a task that fills its array by a method, by a library's `output=`, or by a recurrence now waits for the old value, and is sent it.
+The proof's cost: a task that fills its array by a recurrence, or by code that the proof cannot read, waits for the old value, and is sent it.
+A notice says so. At first every method did, which made right 0.3.2 scripts serial. A method is now looked up in the class of the call's own argument.
 
 ## A program that reads an ignored variable
 

@@ -61,6 +61,21 @@ SCRIPTS = {
                 yield step(state, row, model=model, n=n)
         results = [*run(np.zeros((2, 3)), [])]
     """,
+    "one-buffer-that-methods-and-libraries-fill": """
+        import scipy.ndimage
+        class Model:
+            def fill(self, into, n):
+                into[:] = n
+        @task
+        def fill(out: Write[np.ndarray], model, field, n):
+            meet(n)
+            model.fill(out[0], n)
+            field.sum(axis=0, out=out[1])
+            scipy.ndimage.laplace(field[0], output=out[2])
+        out = np.zeros((3, 2))
+        for n in 0, 1:
+            fill(out, Model(), np.ones((2, 2)), n)
+    """,
     "two-readers": """
         @task
         def read(values, path: ReadFile, n):

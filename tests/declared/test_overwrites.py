@@ -7,10 +7,21 @@ import pytest
 from tessel.usercode.declared.overwrites import Proof
 
 MODULE = """
-import numpy as np
+import numpy as np, scipy.ndimage, scipy.special
 def helper(x, into): into[0] = x
 def reader(x, into): into[0] = max(x, into[0])
 def passing(*args, **kwargs): return helper(*args, **kwargs)
+class Model:
+    def run(self, into): self.put(into)
+    def put(self, into): into[0] = 1
+    def look(self, into): reader(1, into)
+class Fickle(Model):
+    def __init__(self): self.chosen = self.look
+    def chosen(self, into): into[0] = 1
+class Reading(Model):
+    def put(self, into): reader(1, into)
+model, patched = Model(), Model()
+vars(patched)["put"] = patched.look
 def task(out, other):
     {}
 """
@@ -23,6 +34,8 @@ PROVED = [
     "np.add(other, 1, out=out); out *= 2",
     "rng = np.random.default_rng(other); rng.random(out=out)",
     "np.copyto(out, other)",
+    "model.run(out); made = Model(); made.run(out)",
+    "scipy.ndimage.laplace(other, output=out); scipy.special.erf(other, out=out)",
     "helper(1, out); helper(1, into=out[1:])",
     "passing(1, out); passing(1, into=out)",
 ]
@@ -33,6 +46,10 @@ UNPROVED = [
     "other.update(out=out)",
     "helper = other; helper(1, out)",
     "reader(1, out)",
+    "Reading().run(out)",
+    "Fickle().chosen(out)",
+    "patched.run(out)",
+    "scipy.ndimage.laplace(out, output=out)",
     "rows = [out]; other(*rows)",
     "for row in out: other(row)",
     "old, out = out, other; out[:] = 0; other(old)",

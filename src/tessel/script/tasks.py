@@ -70,7 +70,7 @@ class Task:
         else:
             fields.watch_fields(shape, dict(enumerate(args)) | kwargs)
             proofs = () if parameters.as_declared else overwrites.proofs(self.function, shape)
-            return shape.widened(use for use, proof in proofs if not proof.holds())
+            return shape.widened(use for use, proof in proofs if not proof.may_hold())
         if not hasattr(self.function, "__wrapped__"):
             if type(self.function) is types.FunctionType and not vars(self.function):
                 self.function(*args, **kwargs)  # It cannot start, and Python says why.

@@ -2,18 +2,23 @@
 
 Until a statement has set every item, each use of the array must be known not to read it.
 Any other use makes the argument `ReadWrite`, as does a function with no text, or one that is known
-only when it runs. So what is missed here costs only a wait. Items that stay unwritten are found by
-the worker; see `values.blanks`.
+only when it runs. A method is known by the class of its object. What is missed here costs only a
+wait. Items that stay unwritten are found by the worker; see `values.blanks`.
 """
 
 import ast
 import builtins
+import dis
+import functools
+import inspect
 import itertools
 import types
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, NamedTuple
 
 import numpy as np
 
+from tessel.cpython import bytecode, native
 from tessel.usercode.gating import sources
 from tessel.usercode.gating.path_flow import words
 from tessel.usercode.gating.syntax import walk
@@ -31,32 +36,100 @@ _BLIND += [np.empty_like, np.zeros_like, np.ones_like, np.full_like]
 _FILLING = np.copyto, np.put, np.place, np.putmask, np.fill_diagonal
 _DEFERRED = ast.FunctionDef, ast.Lambda, ast.GeneratorExp
 _INTROSPECTION = words("locals vars eval exec f_locals")
+_NUMPYS_METHOD = object()
 
 
-def proofs(function: Any, shape: Shape) -> list[tuple[Use, "Proof"]]:
+class Instance(NamedTuple):
+    """An object whose methods are those of its class."""
+
+    cls: type
+
+
+def instance_like(value: Any) -> Instance | None:
+    if (cls := native.real_type(value)).__dictoffset__ and not issubclass(cls, type):
+        if not _looks_up_plainly(cls):
+            return None
+        own = native.as_real(value, vars).keys()
+        if any(callable(vars(base)[name]) for base in cls.__mro__ for name in own & vars(base)):
+            return None
+    return Instance(cls)
+
+
+def _looks_up_plainly(cls: type) -> bool:
+    return not any("__getattribute__" in vars(base) for base in cls.__mro__[:-1])
+
+
+@functools.cache
+def _assigned(code: types.CodeType) -> set[str]:
+    steps = (step for each in sources.nested_code(code) for step in dis.get_instructions(each))
+    return {step.argval for step in steps if step.opname == "STORE_ATTR"}
+
+
+def _method(instance: Instance, name: str) -> object:
+    if (cls := instance.cls) is np.ndarray or cls is np.random.Generator:
+        return _NUMPYS_METHOD
+    functions = (item for base in cls.__mro__ for item in vars(base).values())
+    if any(name in _assigned(each.__code__) for each in filter(inspect.isfunction, functions)):
+        return None
+    found = inspect.getattr_static(cls, name, None) if _looks_up_plainly(cls) else None
+    return found.__get__(instance) if type(found) in (types.FunctionType, staticmethod) else None  # type: ignore[union-attr]
+
+
+def proofs(function: Any, shape: Shape) -> list[tuple[Use, "Proofs"]]:
     """Return one for each `Write` argument. An item of a tuple has that of the whole."""
     wholes = {f"{key}[{at}]": key for key, length in shape.tuples.items() for at in range(length)}
     uses = (use for use in shape.objects if use.mode is Mode.WRITE)
-    return [(use, Proof(function, wholes.get(str(use.key), use.key))) for use in uses]
+    return [(use, Proofs(function, wholes.get(str(use.key), use.key))) for use in uses]
+
+
+class Proofs:
+    """One argument's, for each set of classes that the others have had."""
+
+    def __init__(self, function: Any, key: Key) -> None:
+        self._for_any = Proof(function, key)
+        self._for_some = functools.lru_cache(lambda *given: Proof(function, key, dict(given)))
+
+    def may_hold(self) -> bool:
+        return self._for_any.needs_classes or self._for_any.holds()
+
+    def hold(self, arguments: Callable[[], Iterable[tuple[str, Any]]]) -> bool:
+        if self._for_any.holds():
+            return True
+        return self._for_some(*((name, instance_like(each)) for name, each in arguments())).holds()
 
 
 class Proof:
-    def __init__(self, function: Any, key: Key) -> None:
+    def __init__(self, function: Any, key: Key, given: Mapping[str, Any] = {}) -> None:
+        """`given` has what is known of the other parameters."""
         self._names: list[tuple[dict[str, Any], str, object]] = []
-        self._seen: set[tuple[int, Key]] = set()
-        self._is_made = self.covers(function, key, is_task=True)
+        self._instances: list[tuple[dict[str, Any], str, Instance | None]] = []
+        self._seen: set[tuple[object, ...]] = set()
+        self._assigned: set[str] = set()
+        self.methods: set[str] = set()
+        self.needs_classes = False  #: Whether it has asked what another parameter is.
+        self._is_made = self.covers(function, key, given, is_task=True)
+        self._is_made &= self.methods.isdisjoint(self._assigned)
 
     def holds(self) -> bool:
         """The script may have given a name that it rests on to another function."""
-        return self._is_made and all(scope.get(name) is was for scope, name, was in self._names)
+        return (
+            self._is_made
+            and all(scope.get(name) is was for scope, name, was in self._names)
+            and all(instance_like(scope.get(name)) == was for scope, name, was in self._instances)
+            and self.methods.isdisjoint(bytecode.assigned)
+        )
 
-    def covers(self, function: Any, key: Key, *, is_task: bool = False) -> bool:
+    def covers(
+        self, function: Any, key: Key, given: Mapping[str, Any] = {}, *, is_task: bool = False
+    ) -> bool:
+        owner = None
         if type(function) is types.MethodType:
+            owner = function.__self__ if type(function.__self__) is Instance else None
             function, key = function.__func__, key + 1 if isinstance(key, int) else key
         function = function.py_func if is_compiled_function(type(function)) else function
         if type(function) is not types.FunctionType:
             return False
-        if (call := (id(function := task_function(function)), key)) in self._seen:
+        if (call := (id(function := task_function(function)), key, owner, is_task)) in self._seen:
             return True
         self._seen.add(call)
         code = getattr(function, "__code__", None)
@@ -66,21 +139,28 @@ class Proof:
             or not (text := sources.definition_of(code))
         ):
             return False
-        return _Uses(self, getattr(function, "py_func", function), text, key).are_harmless(is_task)
+        self._assigned |= _assigned(code)
+        given = {} if hasattr(function, "__wrapped__") else given  # Those are another's names.
+        given = {code.co_varnames[0]: owner} if owner and code.co_argcount else given
+        uses = _Uses(self, getattr(function, "py_func", function), text, key, given)
+        return uses.are_harmless(is_task)
 
     def look_up(self, scope: dict[str, Any], name: str) -> Any:
         found = scope.get(name)
         if callable(found) or type(found) is types.ModuleType or found is None:
             self._names.append((scope, name, found))
             return found
-        return self  # Data, which leads nowhere.
+        self._instances.append((scope, name, instance := instance_like(found)))
+        return instance or self  # That leads nowhere.
 
 
 class _Uses:
     """One function's, of one argument."""
 
-    def __init__(self, proof: Proof, function: Any, text: ast.FunctionDef, key: Key) -> None:
-        self._proof, self._function, self._text = proof, function, text
+    def __init__(
+        self, proof: Proof, function: Any, text: ast.FunctionDef, key: Key, known: Mapping[str, Any]
+    ) -> None:
+        self._proof, self._function, self._text, self._given = proof, function, text, known
         self._nodes = walk(text)
         self._parents = {part: n for n in self._nodes for part in ast.iter_child_nodes(n)}
         given = text.args
@@ -206,6 +286,7 @@ class _Uses:
         if isinstance(key, int) and self._is_one_of(call.func, (enumerate, zip)):
             return self._is_unpacked(call, key + (self._value(call.func) is enumerate))
         is_output = key == "out" and self._is_numpys(call.func)
+        is_output |= key == "output" and _is_image_filter(self._value(call.func))
         is_unread = is_output or self._proof.covers(self._value(call.func), key)
         return is_unread and self._is_harmless(call)  # Its result may be the array.
 
@@ -231,17 +312,13 @@ class _Uses:
         return id(self._value(callee)) in map(id, functions)
 
     def _is_numpys(self, callee: ast.expr) -> bool:
-        """Say whether this is a function of NumPy's, or a method of a new random generator."""
-        owner = getattr(callee, "value", None)
-        if isinstance(owner, ast.Name) and len(bindings := self._bindings(owner.id)) == 1:
-            statement = self._parents.get(bindings[0])
-            owner = statement.value if isinstance(statement, ast.Assign) else None
-        if isinstance(owner, ast.Call):
-            return self._is_one_of(owner.func, (np.random.default_rng,))
-        return id(self._value(callee)) in map(id, filter(callable, [*vars(np).values()]))
+        """Say whether this is a ufunc, or a function or a method of NumPy's."""
+        if (function := self._value(callee)) is _NUMPYS_METHOD or type(function) is np.ufunc:
+            return True
+        return id(function) in map(id, filter(callable, [*vars(np).values()]))
 
-    def _value(self, node: ast.expr) -> Any:
-        """Return what a global, a closure variable or an attribute of a module stands for."""
+    def _value(self, node: ast.expr, depth: int = 0) -> Any:
+        """Return what a variable, a method or an attribute of a module surely stands for."""
         function, code = self._function, self._function.__code__
         match node:
             case ast.Name(name) if not self._bindings(name) or name == self._text.name:
@@ -249,13 +326,34 @@ class _Uses:
                     return read(function.__closure__[code.co_freevars.index(name)], "cell_contents")
                 found = self._proof.look_up(function.__globals__, name)
                 return vars(builtins).get(name) if found is None else found
-            case ast.Attribute(owner, name) if type(home := self._value(owner)) is types.ModuleType:
-                return (
-                    np.random
-                    if home is np and name == "random"
-                    else self._proof.look_up(vars(home), name)
-                )
+            case ast.Name(name) if len(bindings := self._bindings(name)) == 1 and depth < 4:
+                match statement := self._parents.get(bindings[0]):
+                    case ast.arguments() if statement is self._text.args:
+                        self._proof.needs_classes = True
+                        return self._given.get(name)
+                    case ast.Assign(_, ast.Call() as call) if self._scope_of(call) is self._text:
+                        return self._value(call, depth + 1) if name in code.co_varnames else None
+            case ast.Call(callee):
+                if (maker := self._value(callee, depth)) is np.random.default_rng:
+                    return Instance(np.random.Generator)
+                if type(maker) is type and maker.__new__ is object.__new__:  # type: ignore[comparison-overlap]
+                    return Instance(maker)
+            case ast.Attribute(owner, name):
+                return self._attribute(self._value(owner, depth), name)
         return None
+
+    def _attribute(self, home: Any, name: str) -> Any:
+        if type(home) is Instance:
+            if (method := _method(home, name)) is not _NUMPYS_METHOD:
+                self._proof.methods.add(name)
+            return method
+        if home is np and name == "random":
+            return np.random
+        return self._proof.look_up(vars(home), name) if type(home) is types.ModuleType else None
+
+
+def _is_image_filter(function: Any) -> bool:
+    return inspect.isfunction(function) and function.__module__.startswith("scipy.ndimage")
 
 
 def _has_star(nodes: list[ast.expr]) -> bool:

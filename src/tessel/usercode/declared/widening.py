@@ -34,6 +34,8 @@ class Widening:
             if sums := side_writes.summed_properties(code, name):
                 self._sums.append((Use(key, name, Mode.READ, 0), sums))
         self._proofs = overwrites.proofs(site.function, shape)
+        keys = shape.keys if shape.function is site.function else {}
+        self._places = [(name, key) for name, key in keys.items() if type(key) in (int, str)]
         self._globals = list(written_globals(shape.function))
         self.is_needed = any((self._blanks, self._sums, self._globals))
 
@@ -56,8 +58,15 @@ class Widening:
         is_direct = self._site.is_direct and caller not in self._sites.mapping
         is_guarded = self._blanks and (is_direct or self._sites.catchers.find(caller))
         found = self._blanks[:] if is_guarded else []
-        found += [use for use, proof in self._proofs if not proof.holds()]
-        given = dict(enumerate(args)) | kwargs if self._sums else {}
+        given = dict(enumerate(args)) | kwargs
+        for use, proofs in self._proofs:
+            if not proofs.hold(lambda: ((name, unwrap(given[key])) for name, key in self._places)):
+                found.append(use)
+                if type(given.get(use.key)) in native.real_types:
+                    self._site.advise_if_repeated(
+                        f"calls of {self._site.name} wait for the last write of `{use.name}`, since"
+                        f" they may read it. Begin the task with `{use.name}[...] = 0`."
+                    )
         for use, sums in self._sums:
             if not all(_is_number(unwrap(given[use.key]), *each) for each in sums):
                 found.append(use)
