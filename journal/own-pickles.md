@@ -15,7 +15,8 @@ different ones, as with descriptors.
 
 **What cannot travel** may be left blank by the pickle. A stand-in that raises at any use would refuse the usual
 `if self._file is None: self._file = open(...)`. So the class gets a descriptor for that one name, and a read of the blank is refused
-only if the attribute is not then set (`values/gaps.py`). That also refuses a `close()` which tests it and sets nothing.
+only if the attribute is not then set (`values/gaps.py`). That alone refused a `close()` which tests it and sets nothing, so the script's
+code that seems only to close it does get a stand-in. Either way, a use that could differ is refused.
 
 **A library's pickle** is always used, since its private attributes may be tied to the process. Public data that it leaves blank is
 put back. For compiled objects the time budget is gone: each is read, and is copied only if its readings are new. Encoding a forest

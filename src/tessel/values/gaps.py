@@ -2,21 +2,25 @@
 
 A copy has something else there, such as None for an open file. Code may read that in order to fill
 it, as a lazy `open` does. Code that reads it and goes on has seen what it does not see line by
-line, and is refused.
+line, and is refused. Code that seems only to close it gets a stand-in, which allows no more.
 """
 
 import contextlib
+import dis
+import functools
 import io
+import itertools
 import sys
 import traceback
 import weakref
-from types import GeneratorType
-from typing import Any
+from types import CodeType, FrameType, GeneratorType
+from typing import Any, NoReturn
 
-from tessel.values import errors, reducers
+from tessel.values import errors, hooks, reducers
 from tessel.values.errors import TaskMisuse
 
 ABSENT: Any = object()  #: Stands for an attribute that is not there.
+_OPEN, _CLOSED, _CLOSABLE = " open", " closed", " closable"  # How a mark can end.
 _UNSEEN = "__getstate__", "__reduce__", "__reduce_ex__", "__del__"  # They run for copies alone.
 
 
@@ -24,6 +28,33 @@ class _Gap:
     def __init__(self, mark: str, blank: Any, owner: object) -> None:
         self.mark, self.blank, self.owner = mark, blank, owner
         self.error: TaskMisuse | None = None  #: From its first read on.
+        self.is_closed = False  #: By way of a stand-in.
+
+    def suits(self, reader: CodeType, name: str) -> bool:
+        """Say whether a stand-in will do. A task cannot close what the script has."""
+        is_handle = self.mark.endswith((_OPEN, _CLOSED, _CLOSABLE)) and not hooks.in_worker
+        return is_handle and (self.is_closed or _only_closes(reader, name))
+
+
+class _Handle:
+    """Stands for what a task has made, and what has ended with that task."""
+
+    def __init__(self, gap: _Gap, watch: "Watch") -> None:
+        object.__setattr__(self, "_parts", (gap, watch))
+
+    def __getattribute__(self, name: str) -> Any:
+        gap, watch = object.__getattribute__(self, "_parts")
+        if name == "close":
+            return functools.partial(setattr, gap, "is_closed", True)
+        if name == "closed" and gap.mark.endswith((_OPEN, _CLOSED)):
+            return gap.is_closed or gap.mark.endswith(_CLOSED)
+        raise watch.error_for(gap, sys._getframe(1))
+
+    def _refuse(self, *_: Any) -> NoReturn:
+        gap, watch = object.__getattribute__(self, "_parts")
+        raise watch.error_for(gap, sys._getframe(1))
+
+    __repr__ = __setattr__ = __iter__ = __next__ = __getitem__ = __enter__ = __exit__ = _refuse
 
 
 _gaps: dict[tuple[int, str], _Gap] = {}  # By the copy's id and the attribute's name.
@@ -37,7 +68,13 @@ def mark_of(item: Any) -> str:
         position = item.tell() if issubclass(type(item), io.IOBase) and item.readable() else None
     if type(item) is GeneratorType:
         position = item.gi_frame.f_lasti if item.gi_frame else -1
-    return f"{type(item).__name__} {position}"
+    state = ""
+    with contextlib.suppress(Exception):
+        if issubclass(type(item), io.IOBase):
+            state = _CLOSED if item.closed else _OPEN
+        elif hasattr(type(item), "close") and item:
+            state = _CLOSABLE
+    return f"{type(item).__name__} {position}{state}"
 
 
 def note(copy: Any, name: str, mark: str) -> None:
@@ -76,6 +113,27 @@ def _open_gap(copy: Any, name: str) -> _Gap | None:
     return gap if gap and reducers.attributes(copy).get(name, ABSENT) is gap.blank else None
 
 
+def _reader() -> FrameType:
+    """A trap may stand between the user's code and this module."""
+    frame = sys._getframe()
+    while frame.f_back and str(frame.f_globals.get("__name__")).startswith("tessel."):
+        frame = frame.f_back
+    return frame
+
+
+@functools.cache
+def _only_closes(code: CodeType, name: str) -> bool:
+    """A wrong guess either way can only lead to a refusal."""
+    steps = itertools.pairwise(dis.get_instructions(code))
+    uses = {
+        second.argval
+        for first, second in steps
+        if (first.opname, first.argval) == ("LOAD_ATTR", name)
+        and second.opname in ("LOAD_ATTR", "LOAD_METHOD")
+    }
+    return "close" in code.co_names and uses <= {"close", "closed"}
+
+
 class Watch:
     """Stands in a class for one attribute, and acts as if it were not there."""
 
@@ -85,6 +143,9 @@ class Watch:
         self.under = {name: vars(cls)[name]} if name in vars(cls) else {}
 
     def __get__(self, instance: Any, owner: type) -> Any:
+        gap = _open_gap(instance, self._name)
+        if gap and gap.suits(_reader().f_code, self._name):
+            return _Handle(gap, self)
         try:
             return self._read(instance, owner)
         finally:
@@ -119,12 +180,16 @@ class Watch:
         return hidden.__get__(instance, owner) if hasattr(type(hidden), "__get__") else hidden
 
     def _doubt(self, gap: _Gap) -> None:
-        reader = sys._getframe(2)
+        reader = _reader()
         if not any(frame.f_code.co_name in _UNSEEN for frame, _ in traceback.walk_stack(reader)):
-            gap.error = errors.misuse(
-                f"{reader.f_code.co_filename}:{reader.f_lineno} reads `{self._name}` of a"
-                f" {self._cls.__name__} from another process. There it is a {gap.mark.split()[0]},"
-                " which cannot be sent, and the class's pickle does not make its like. Have"
-                " `__setstate__` do that, or make it where it is used"
-            )
-            _errors.add(gap.error)
+            gap.error = self.error_for(gap, reader)
+
+    def error_for(self, gap: _Gap, reader: FrameType) -> TaskMisuse:
+        error = errors.misuse(
+            f"{reader.f_code.co_filename}:{reader.f_lineno} reads `{self._name}` of a"
+            f" {self._cls.__name__} from another process. There it is a {gap.mark.split()[0]},"
+            " which cannot be sent, and the class's pickle does not make its like. Have"
+            " `__setstate__` do that, or make it where it is used"
+        )
+        _errors.add(error)
+        return error
