@@ -32,8 +32,11 @@ make serial each ensemble whose members miss different keys. So libraries' impor
 stand-ins, and such a read counts as a listing. The script refuses it if keys are lacking, since the code may have sized a buffer by
 then. A macro gives the size unheard, so an empty table counts as listed in a task, and is waited for before a library's call.
 
-**What is left.** From Python 3.13, `list` reads an older view's table unheard. A key that equals only itself is refused if
-the table is listed. That was right before, where the text showed it.
+**What is left.** From Python 3.13, `list` reads an older view's table unheard.
+
+**A key that equals only itself** goes by its number in the call. The script keeps only those arguments that the task seems to look
+up: keeping all would make a change to a result's copy of a dropped argument a refusal. Another line's call may need copies of such
+keys as they are at that call, so the script waits for it. A wrong guess, or a key from another task, is refused once it is needed.
 
 **Cost.** A loop that takes `len(table)` between calls which carry the table waits for each, with a notice.
 On a busy machine, 200 tasks of 50 ms with a small dict took 2.56, 2.59 and 2.56 s on 4 slots with release 0.3.2, and 2.58, 2.58 and

@@ -174,6 +174,11 @@ def _values_of(line: Line, names: set[str], args: Any, kwargs: Any) -> dict[str,
     return values
 
 
+def _compared(line: Line, args: Any, kwargs: Any) -> list[Any]:
+    given = ((args if type(place) is int else kwargs)[place] for place in line.compared)
+    return [each for each in given if type(each) not in ATOMS]
+
+
 class Caller:
     def __init__(
         self,
@@ -232,7 +237,9 @@ class Caller:
                 more = line.widening.globals()
                 line = self._widen(task, line, line.widening, args, kwargs, caller, more)
                 kwargs = kwargs | more if more else kwargs
-            submit, site = line.submit, line.site
+            submit, site, tables = line.submit, line.site, self._waiter.aliases.defaults
+            if line.compared:
+                tables.expect_keys(_compared(line, args, kwargs))
             try:
                 sent = self._homes.send(submit, site, task, args, kwargs, caller, is_helper)
             except CannotTravel as error:
@@ -254,6 +261,8 @@ class Caller:
                 must_wait |= is_unknown
             if self._open_files.paths and not is_helper:
                 self._open_files.after_call(site, ticket)
+            if tables.awaited:
+                tables.after_call()
             self.last_call = perf_counter()
             if not (must_wait or self._sites.must_wait(site, caller)):
                 path = line.path and line.path.of(args, kwargs)
@@ -376,9 +385,8 @@ class Caller:
         self, line: Line, ticket: int, args: Any, kwargs: Any, caller: FrameType
     ) -> tuple[Any, bool]:
         """Return the result of a call that needs more than one new future, and whether to wait."""
-        for place in line.compared:
-            if type(given := (args if type(place) is int else kwargs)[place]) not in ATOMS:
-                self._waiter.aliases.note_compared(unwrap(given), line.site.number)
+        for given in _compared(line, args, kwargs) if line.compared else ():
+            self._waiter.aliases.note_compared(unwrap(given), line.site.number)
         if line.tells_twins:
             self._waiter.aliases.note_teller()
         if line.gives_suspects:

@@ -7,13 +7,17 @@ program order, and has a call that needed some run again with them (`objects.sha
 """
 
 import collections
-from collections.abc import Iterable, Sequence
+import contextlib
+import contextvars
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import msgspec
 
 from tessel.values import codec, reducers
 from tessel.values.by_class import ByClass
+from tessel.values.marks import Apply
+from tessel.values.members import stop_at_pending
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS
 
@@ -23,6 +27,12 @@ Place = tuple[int, int]
 Given = list[tuple[int, bytes]]
 
 is_table = ByClass(lambda cls: issubclass(cls, collections.defaultdict))
+_arguments = contextvars.ContextVar[Mapping[int, Any]]("a call's objects")
+
+
+@ByClass
+def equals_only_itself(cls: Any) -> bool:
+    return is_user_class(cls) and cls.__hash__ is object.__hash__
 
 
 class Use(msgspec.Struct, array_like=True):
@@ -44,11 +54,11 @@ encode_uses = msgspec.msgpack.Encoder().encode
 decode_uses = msgspec.msgpack.Decoder(list[Use]).decode
 
 
-def among(objects: Sequence[Any]) -> dict[int, Any]:
-    """Return the tables, by number."""
-    if not any(map(is_table.__getitem__, set(map(type, objects)))):
+def among(objects: Sequence[Any], is_wanted: ByClass[bool] = is_table) -> dict[int, Any]:
+    """Return them by number."""
+    if not any(map(is_wanted.__getitem__, set(map(type, objects)))):
         return {}
-    return {number: each for number, each in enumerate(objects) if is_table[type(each)]}
+    return {number: each for number, each in enumerate(objects) if is_wanted[type(each)]}
 
 
 def outermost(value: Any) -> list[Any]:
@@ -67,13 +77,50 @@ def outermost(value: Any) -> list[Any]:
     return found
 
 
-def encode(key: Any, value: Any = None) -> bytes:
-    """Return nothing if another process could not make that very key."""
+def encode(key: Any, value: Any, numbers: Mapping[int, int], *, may_copy: bool = False) -> bytes:
+    """Return nothing if another process could not make that very key.
+
+    `numbers` has, by id, those of a call's objects that equal only themselves.
+    """
+    met = {}
+
+    def refer(item: Any) -> Any:
+        if id(item) not in numbers:
+            return stop_at_pending(item)
+        met[numbers[id(item)]] = item
+        return Apply(_argument, numbers[id(item)])
+
+    for way in (stop_at_pending, refer) if numbers else (refer,):
+        with contextlib.suppress(Exception):
+            data = b"".join(codec.Encoding([key, value], way).pieces())
+            if decode(data, met)[0] in {key} or (may_copy and way is refer):
+                return data
+    return b""
+
+
+def decode(data: bytes, objects: Mapping[int, Any]) -> list[Any]:
+    """Return a key and its value, or nothing if there are none or an object is lacking."""
+    token = _arguments.set(objects)
     try:
-        data = b"".join(codec.Encoding([key, value]).pieces())
-        return data if codec.decode(data)[0] in {key} else b""
-    except Exception:
-        return b""
+        return codec.decode(data) if data else []
+    except _Lacking:
+        return []
+    finally:
+        _arguments.reset(token)
+
+
+class _Lacking(LookupError):
+    pass
+
+
+def _argument(number: int) -> Any:
+    if number not in _arguments.get():
+        raise _Lacking
+    return _arguments.get()[number]
+
+
+def by_id(objects: Mapping[int, Any]) -> dict[int, int]:
+    return {id(each): number for number, each in objects.items()}
 
 
 def merge(table: Any, additions: Iterable[tuple[int, Any, Any]]) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.protocol.work import Body, Call
-from tessel.values import _defaults, codec, defaults, recorder, residue
+from tessel.values import _defaults, defaults, recorder, residue
 from tessel.values.defaults import Given, Place, Use
 from tessel.values.members import identities, mutable_objects
 from tessel.values.nodes import ATOMS
@@ -19,11 +19,21 @@ _MOST_MISSES = 256  # More count as a listing.
 
 
 class Table:
-    def __init__(self, instance: Any, place: Place, given: Given, *, is_written: bool) -> None:
+    def __init__(
+        self,
+        instance: Any,
+        place: Place,
+        given: Given,
+        objects: dict[int, Any],
+        *,
+        is_written: bool,
+    ) -> None:
         self.instance = instance
         self.use = Use(place, dict.__len__(instance), given, is_written, is_listed=is_written)
         self._missed: dict[Any, None] = {}
-        pairs: list[Any] = [(position, *codec.decode(data)) for position, data in given]
+        self._numbers = defaults.by_id(objects)
+        decoded = ((position, defaults.decode(data, objects)) for position, data in given)
+        pairs: list[Any] = [(position, *pair) for position, pair in decoded if pair]
         if pairs:
             defaults.merge(instance, pairs)
         #: Look-ups may add to the tables inside these.
@@ -45,9 +55,9 @@ class Table:
         """`logs` are the outputs that are updates of an accumulator."""
         use = self.use
         _defaults.listeners.pop(id(self.instance), None)
-        use.missed = [*map(defaults.encode, self._missed)]
+        use.missed = [defaults.encode(key, None, self._numbers) for key in self._missed]
         for key, value in self.added():
-            data = defaults.encode(key, value)
+            data = defaults.encode(key, value, self._numbers)
             parts = mutable_objects([value]) if data and type(value) not in ATOMS else []
             is_lost = any(places_of(part) for part in parts if part is not value)
             is_lost |= any(where > results for where, _ in places_of(value))
@@ -100,8 +110,9 @@ class Defaults:
     def begin(self, call: Call, arguments: Arguments) -> None:
         found = arguments.tables(self._copies)
         given = self._given(call.ticket) if found else {}
+        objects = defaults.among(arguments.objects, defaults.equals_only_itself) if found else {}
         arguments.defaults = [
-            Table(instance, place, given.get(place, []), is_written=is_written)
+            Table(instance, place, given.get(place, []), objects, is_written=is_written)
             for place, instance, is_written in found
         ]
 

@@ -17,10 +17,11 @@ from typing import Any, NamedTuple
 from tessel.client.future import value_of
 from tessel.client.link import JobStopped, Link
 from tessel.client.threads import is_own_thread
+from tessel.objects.renaming.plan import unwrap
 from tessel.protocol.script import Report
 from tessel.script.residue.starts import Starts
 from tessel.usercode.sites import Site, Sites
-from tessel.values import _defaults, codec, defaults
+from tessel.values import _defaults, defaults
 from tessel.values.defaults import Given, Place, Use
 from tessel.values.encoder import Encoder
 from tessel.values.errors import TaskMisuse
@@ -30,22 +31,46 @@ _LOGGING_SECONDS = 60  # A quick call can retire before the thread that made it 
 _FIX = "Use `.get` in the task, or declare the table ReadWrite"
 
 
+class _Singles(NamedTuple):
+    """A call's objects that equal only themselves."""
+
+    numbers: dict[int, int]  #: By id.
+    keys: dict[int, Any]  #: Its likely keys, by number. To keep the others alive would show.
+    is_awaited: bool = False  #: The script changes nothing until the call has retired.
+
+
+_NO_SINGLES = _Singles({}, {})
+
+
 class _Entry:
-    def __init__(self, data: bytes, position: int, site: Site) -> None:
-        self.data, self.position, self.site = data, position, site
-        pair: list[Any] = codec.decode(data) if data else [self, None]  # That equals no other key.
-        self.key, self.value = pair
+    def __init__(self, data: bytes, position: int, site: Site, singles: _Singles) -> None:
+        pair = defaults.decode(data, singles.keys)
+        self.data, self.position, self.site = data if pair else b"", position, site
+        self.key: Any
+        self.value: Any
+        self.key, self.value = pair or (self, None)  # That equals no other key.
+        is_single = pair and singles.keys and not defaults.decode(data, {})
+        self.numbers = defaults.by_id(singles.keys) if is_single else {}
         self.is_lent = False  #: The script has the value too, from a result.
 
     def has_changed(self) -> bool:
-        return self.is_lent and defaults.encode(self.key, self.value) != self.data
+        return self.is_lent and defaults.encode(self.key, self.value, self.numbers) != self.data
+
+    def data_for(self, singles: _Singles) -> bytes:
+        """Return nothing if a call cannot be given it."""
+        if self.has_changed():
+            return b""
+        if not self.numbers:
+            return self.data
+        return defaults.encode(self.key, self.value, singles.numbers, may_copy=singles.is_awaited)
 
 
 @dataclass
 class _Log:
     entries: list[_Entry] = field(default_factory=list)
     by_key: dict[Any, int] = field(default_factory=dict)  #: The index of the last such entry.
-    by_data: dict[bytes, int] = field(default_factory=dict)
+    by_data: dict[object, int] = field(default_factory=dict)
+    last_single: int = -1  #: The index of the last whose key no copy equals.
     #: By key, the values that the script's own look-ups have made since it last caught up.
     made: dict[Any, Any] = field(default_factory=dict)
     has_lent: bool = False
@@ -68,6 +93,7 @@ class _Listener:
     def __init__(self, copy: _Copy, last_call: int, catch_up: Callable[..., None]) -> None:
         self.copy, self.last_call, self._catch_up = copy, last_call, catch_up
         self.site: Site | None = None
+        self.adder: Site | None = None  #: It may have added keys that equal only themselves.
 
     def before_listing(self, table: Any) -> None:
         self._catch_up(table)
@@ -103,6 +129,10 @@ class Defaults:
         #: By a call's ticket or by a version, and then by tag.
         self._copies: dict[int, dict[int, _Copy]] = {}
         self._lent: dict[int, dict[int, tuple[_Log, _Entry]]] = {}  # Likewise.
+        self._singles: dict[int, _Singles] = {}  # By ticket.
+        self._likely_keys: Set[int] = frozenset()  # The next call's, as ids.
+        self._adds_singles: dict[Site, bool] = {}  # As far as has been seen.
+        self.awaited: list[Any] = []  #: Tables to bring up to date at once after the last call.
         #: Keys of those tables, each after the last ticket that can need it.
         self._expiring: deque[tuple[int, int]] = deque()
         self._wanted: dict[Site, dict[Place, Given]] = {}  # By the last call that ran again.
@@ -110,10 +140,17 @@ class Defaults:
         link.on_dropped.append(self._note_dropped)
         os.register_at_fork(before=self._before_fork)
 
+    def expect_keys(self, arguments: Iterable[Any]) -> None:
+        """The next call seems to look these up."""
+        parts = (each if type(each) is tuple else [each] for each in arguments)
+        self._likely_keys = {id(unwrap(part)) for each in parts for part in each}
+
     def note_call(self, ticket: int, site: int, encoder: Encoder) -> None:
+        likely, self._likely_keys = self._likely_keys, frozenset()
         if not (tables := defaults.among(encoder.objects)):
             return
-        copies = {}
+        copies, found = {}, defaults.among(encoder.objects, defaults.equals_only_itself)
+        keys = {n: e for n, e in found.items() if id(e) in likely and n >= encoder.written_objects}
         for number, table in tables.items():
             listener = self._listen(table, _Copy(_Log()))
             listener.last_call, listener.site = ticket, self._sites.by_number[site]
@@ -121,10 +158,21 @@ class Defaults:
             copies[number] = listener.copy = listener.copy._replace(size=size)
             if number < encoder.written_objects:
                 del _defaults.listeners[id(table)]
+            elif listener.adder not in (None, listener.site):
+                self.awaited.append(table)  # The call may need copies of them, as they are now.
+            elif not all(dict.__contains__(table, key) for key in keys.values()):
+                is_likely = self._adds_singles.get(listener.site, True)
+                listener.adder = listener.site if is_likely else None
         with self._noted:
+            if found or self.awaited:
+                self._singles[ticket] = _Singles(defaults.by_id(found), keys, bool(self.awaited))
             self._copies[ticket] = copies
             self._noted.notify()
         self._expire([ticket])
+
+    def after_call(self) -> None:
+        tables, self.awaited = self.awaited, []
+        self.catch_up(tables)
 
     def note_sync(self, version: int, objects: Sequence[Any]) -> None:
         for tag, table in defaults.among(objects).items():
@@ -164,11 +212,15 @@ class Defaults:
         wanted = {}
         for use in uses:
             copy = self._copy_for(report, use)
-            if use.given or use.is_listed or _has_missed(use, copy):
-                lacking = copy.lacking()
-                for entry in (each for _, each in lacking if not each.data or each.has_changed()):
-                    raise JobStopped(_problem(entry.site, _describe(site)))
-                wanted[use.place] = [(position, entry.data) for position, entry in lacking]
+            singles = self._singles.get(report.ticket, _NO_SINGLES)
+            if use.given or use.is_listed or _has_missed(use, copy, singles):
+                given = wanted[use.place] = Given()
+                # Such a key may be another task's copy of one of the script's.
+                has_stranger = b"" in use.missed or not all(item for item, _ in use.added)
+                for position, entry in copy.lacking():
+                    if not (item := entry.data_for(singles)) or (entry.numbers and has_stranger):
+                        raise JobStopped(_problem(entry.site, _describe(site)))
+                    given.append((position, item))
         starts.keys = {report.ticket: wanted}
         if all(use.given == wanted.get(use.place, []) for use in uses):
             return True
@@ -180,14 +232,20 @@ class Defaults:
         site = self._sites.by_number[report.site]
         for use in defaults.decode_uses(data):
             log, known, _ = self._copy_for(report, use)
+            singles = self._singles.get(report.ticket, _NO_SINGLES)
             for item, places in use.added:
-                if log.by_data.get(item, -1) < known:
-                    log.entries.append(_Entry(item, 0 if use.place[0] else use.size, site))
-                    log.by_data[item] = log.by_key[log.entries[-1].key] = len(log.entries) - 1
-                entry = log.entries[log.by_data[item]]
+                is_single = singles.keys and not defaults.decode(item, {})
+                name = (item, *defaults.decode(item, singles.keys)[:1]) if is_single else item
+                if log.by_data.get(name, -1) < known:
+                    entry = _Entry(item, 0 if use.place[0] else use.size, site, singles)
+                    log.entries.append(entry)
+                    log.by_data[name] = log.by_key[entry.key] = len(log.entries) - 1
+                    if entry.numbers or not entry.data:
+                        log.last_single = len(log.entries) - 1
+                entry = log.entries[log.by_data[name]]
                 if log.writer or entry.has_changed():
                     raise JobStopped(_problem(entry.site, _describe(log.writer or site)))
-                for where, tag in places if item else ():
+                for where, tag in places if entry.data else ():
                     self._lent.setdefault(report.ticket + where, {})[tag] = log, entry
             for where, tag in use.copies:
                 log.is_shared = True
@@ -240,6 +298,9 @@ class Defaults:
             for _, entry in lacking:
                 entry.value = log.made.get(entry.key, entry.value)
             log.made.clear()
+            if listener.adder:
+                self._adds_singles.setdefault(listener.adder, any(e.numbers for _, e in lacking))
+            listener.adder = None
             listener.copy = _Copy(log, len(log.entries), dict.__len__(table))
 
     def _wait(self, ticket: int) -> None:
@@ -262,14 +323,13 @@ class Defaults:
                 _, key = self._expiring.popleft()
                 self._copies.pop(key, None)
                 self._lent.pop(key, None)
+                self._singles.pop(key, None)
 
 
-def _has_missed(use: Use, copy: _Copy) -> bool:
+def _has_missed(use: Use, copy: _Copy, singles: _Singles) -> bool:
     log = copy.log
-    found = (
-        log.by_key.get(codec.decode(data)[0], -1) if data else log.by_data.get(data, -1)
-        for data in use.missed
-    )
+    pairs = (defaults.decode(data, singles.keys) for data in use.missed)
+    found = (log.by_key.get(pair[0], -1) if pair else log.last_single for pair in pairs)
     return len(log.entries) > copy.known and any(index >= copy.known for index in found)
 
 
