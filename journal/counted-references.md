@@ -10,6 +10,9 @@ The count was thought impossible, since running frames hide references. But thei
 arguments off the caller's stack. What stays hidden, such as half of a tuple, can only add a wait. The count starts at the running frames and
 stops when nothing is missing, so it seldom goes through the heap.
 
+Counting at every such write was a wrong guess: `map(step, states)` and `partial(step, k=1)` hold references in C, and became serial. So a
+library's call that leaves its arrays' counts as they were does not lead to a count.
+
 | Option | Why it lost |
 | --- | --- |
 | Waiting at each write of an array that compiled code has had | A loop of `gaussian_filter(state)` and `step(state)` is serial. |
@@ -24,3 +27,20 @@ Code that keeps a bare address, and counts on the script to keep the array alive
 made once after each new library function. Later ones cover the script's objects, the variables of the packages that it uses, and the objects
 of the small ones. So a bare address is missed if it is in disguise, out of the search's reach, or put into an object of a large package's
 own by a function that did not do so at first. `bare_address_in_disguise.py` is the open bug.
+
+## Cost
+
+Milliseconds for a call that writes an array which a library has just had, with SciPy, pandas, xarray and Matplotlib loaded. Each range is of
+nine calls in one run. The machine was busy, and far busier in the second run.
+
+| After | Before | Now | Now, the first call |
+| --- | --- | --- | --- |
+| `scipy.ndimage.gaussian_filter` | 114 to 148 | 19 to 43 | 904 |
+| `scipy.stats.skew` | 144 to 211 | 17 to 28 | 288 |
+| `pandas.Series.rolling` | 129 to 197 | 40 to 174 | 225 |
+| `array.ctypes.data` | 473 to 621 | 95 to 162 | 141 |
+
+## Waits that stay
+
+A call that reads an object with a `__del__` still waits. Tessel could hold the object without counting that reference, and wait only as it
+ends. But a task may have returned it, so its end would have to find and sync every future that holds a copy, and then revive it. Not built.

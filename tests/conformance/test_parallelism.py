@@ -76,6 +76,15 @@ SCRIPTS = {
         for n in 0, 1:
             fill(out, Model(), np.ones((2, 2)), n)
     """,
+    "indirect-calls-on-arrays-that-a-library-gave-back": """
+        import scipy.ndimage
+        @task
+        def step(state: ReadWrite[np.ndarray], n, rate):
+            meet(n)
+        states = [np.zeros(3), np.zeros(3)]
+        looks = [scipy.ndimage.laplace(state) for state in states]
+        results = list(map(functools.partial(step, rate=len(looks)), states, (0, 1)))
+    """,
     "two-readers": """
         @task
         def read(values, path: ReadFile, n):

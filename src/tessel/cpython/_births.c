@@ -126,11 +126,15 @@ static PyObject *base_of(PyObject *array) {
     return base && (is_array(base) || set_has(&taken, base)) ? base : NULL;
 }
 
-static void mark(Set *set, PyObject *array) {
+static PyObject *outermost(PyObject *array) {
     while (base_of(array)) {
         array = base_of(array);
     }
-    if (set_add(set, array) < 0) {
+    return array;
+}
+
+static void mark(Set *set, PyObject *array) {
+    if (set_add(set, outermost(array)) < 0) {
         Py_FatalError("out of memory");
     }
 }
@@ -146,6 +150,22 @@ static int expose(PyObject *item) {
     }
     mark_exposed(item);
     return 1;
+}
+
+static Py_ssize_t references(PyObject *item) {
+    Py_ssize_t count = 0;
+    for (item = is_array(item) ? item : NULL; item != NULL; item = base_of(item)) {
+        count += Py_REFCNT(item);
+    }
+    return count;
+}
+
+static int is_uncounted(PyObject *array, int forget) {
+    int is_so = set_has(&uncounted, outermost(array));
+    if (forget) {
+        set_discard(&uncounted, outermost(array));
+    }
+    return is_so;
 }
 
 /* A library that lets go of an array cannot count on its address any more. */
@@ -175,7 +195,7 @@ static void leave(void *outer, PyObject *result) {
 
 static void *caller(void) { return calling_frame; }
 
-static Exposure exposure = {expose, enter, leave, caller};
+static Exposure exposure = {expose, references, is_uncounted, enter, leave, caller};
 
 static int get_buffer(PyObject *array, Py_buffer *view, int flags) {
     if (running_author() != TESSEL) {
@@ -235,9 +255,7 @@ static PyObject *expose_again(PyObject *module, PyObject *array) {
 }
 
 static PyObject *take_uncounted(PyObject *module, PyObject *array) {
-    int was_so = set_has(&uncounted, array);
-    set_discard(&uncounted, array);
-    return PyBool_FromLong(was_so);
+    return PyBool_FromLong(is_uncounted(array, 1));
 }
 
 static PyObject *take_exposed(PyObject *module, PyObject *unused) {

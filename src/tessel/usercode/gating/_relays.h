@@ -21,9 +21,12 @@ static inline int is_gated(PyObject *names) { return PyDict_Contains(names, mark
 
 #define STEPS_IN_LIBRARY 2048 /* Its objects may lead to the whole heap. */
 
-static int expose_inside(PyObject *item, void *argument) {
+/* What a walk does to each item. It returns whether that is an array. No walk runs Python code. */
+static int (*on_array)(PyObject *);
+
+static int find_arrays(PyObject *item, void *argument) {
     Search *search = argument;
-    if (--search->steps < 0 || PyFloat_CheckExact(item) || exposure->expose(item) ||
+    if (--search->steps < 0 || PyFloat_CheckExact(item) || on_array(item) ||
         !PyObject_IS_GC(item) || search->depth == MAX_DEPTH || PyType_Check(item) ||
         PyModule_Check(item) || PyFunction_Check(item)) {
         return search->steps < 0;
@@ -36,13 +39,72 @@ static int expose_inside(PyObject *item, void *argument) {
         inner.steps = Py_MIN(inner.steps, STEPS_IN_LIBRARY);
     }
     search->steps -= inner.steps;
-    Py_TYPE(item)->tp_traverse(item, expose_inside, &inner);
+    Py_TYPE(item)->tp_traverse(item, find_arrays, &inner);
     search->steps += inner.steps;
     return 0;
 }
 
+static void for_arrays_in(PyObject *item, int (*act)(PyObject *)) {
+    on_array = act;
+    find_arrays(item, &(Search){.entered = ENTERED, .steps = MANY_STEPS >> 4});
+}
+
+static size_t handovers;
+
 static void hand_over(PyObject *item) {
-    expose_inside(item, &(Search){.entered = ENTERED, .steps = MANY_STEPS >> 4});
+    handovers++;
+    for_arrays_in(item, exposure->expose);
+}
+
+/* One call of a library. If it leaves its arrays' counts as they were, it has kept no reference. */
+typedef struct {
+    PyObject *function, *const *args;
+    Py_ssize_t count;
+    size_t handovers, tally;
+} Loan;
+
+static size_t tally;
+static int was_uncounted;
+
+static int add_to_tally(PyObject *item) {
+    Py_ssize_t references = exposure->references(item);
+    if (references) {
+        tally = (tally + (uintptr_t)item) * 0x9E3779B97F4A7C15u + references;
+        was_uncounted |= exposure->is_uncounted(item, 0);
+    }
+    return references > 0;
+}
+
+static int take_back(PyObject *item) {
+    return exposure->references(item) && (exposure->is_uncounted(item, 1), 1);
+}
+
+static size_t for_arrays_of(const Loan *loan, int (*act)(PyObject *)) {
+    tally = was_uncounted = 0;
+    for_arrays_in(loan->function, act);
+    for (Py_ssize_t at = 0; at < loan->count; at++) {
+        for_arrays_in(loan->args[at], act);
+    }
+    return tally;
+}
+
+/* No argument may still be a stand-in. Both take NULL for a call that is not a library's. */
+static void begin_loan(Loan *loan) {
+    if (loan != NULL) {
+        size_t before = for_arrays_of(loan, add_to_tally);
+        loan->tally = was_uncounted ? 0 : before;
+        loan->handovers = handovers;
+    }
+}
+
+static void end_loan(Loan *loan) {
+    if (loan != NULL) {
+        for_arrays_of(loan, exposure->expose);
+        if (handovers++ == loan->handovers && loan->tally &&
+            loan->tally == for_arrays_of(loan, add_to_tally)) {
+            for_arrays_of(loan, take_back);
+        }
+    }
 }
 
 /* Operators ---------------------------------------------------------------------------------- */
@@ -282,7 +344,7 @@ static int needs_gate(int manner, PyObject *const *args, Py_ssize_t count) {
 }
 
 static PyObject *call_prepared(PyObject *function, PyObject *const *args, Py_ssize_t all,
-                               PyObject *names) {
+                               PyObject *names, Loan *loan) {
     PyObject *values = PyTuple_New(all);
     if (values == NULL) {
         return NULL;
@@ -296,8 +358,10 @@ static PyObject *call_prepared(PyObject *function, PyObject *const *args, Py_ssi
     if (call == NULL) {
         return NULL;
     }
+    begin_loan(loan);
     PyObject *result = PyObject_Call(PyTuple_GET_ITEM(call, 0), PyTuple_GET_ITEM(call, 1),
                                      PyTuple_GET_ITEM(call, 2));
+    end_loan(loan);
     Py_DECREF(call);
     return result;
 }
@@ -319,15 +383,15 @@ static PyObject *call_checked(Call *self, PyObject *const *args, size_t flags, P
         flags = count;
     }
     int needs = Py_IsInitialized() ? needs_gate(self->manner, args, all) : 0;
-    void *outer = self->manner & FOREIGN && needs >= 0 ? exposure->enter() : NULL;
-    PyObject *result = needs < 0 ? NULL
-                       : needs   ? call_prepared(self->function, args, all, names)
-                                 : PyObject_Vectorcall(self->function, args, flags, names);
-    if (self->manner & FOREIGN && needs >= 0) { /* Only now is no argument a stand-in. */
-        hand_over(self->function);
-        for (Py_ssize_t at = 0; at < all; at++) {
-            hand_over(args[at]);
-        }
+    Loan given = {self->function, args, all}, *loan = self->manner & FOREIGN ? &given : NULL;
+    void *outer = loan && needs >= 0 ? exposure->enter() : NULL;
+    PyObject *result = needs > 0 ? call_prepared(self->function, args, all, names, loan) : NULL;
+    if (needs == 0) {
+        begin_loan(loan);
+        result = PyObject_Vectorcall(self->function, args, flags, names);
+        end_loan(loan);
+    }
+    if (loan && needs >= 0) {
         exposure->leave(outer, result);
     }
     Py_XDECREF(items);
