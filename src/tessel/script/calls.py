@@ -249,7 +249,7 @@ class Caller:
             if callable(sent):
                 return sent(functools.partial(self._run_here, line, task, args, kwargs, caller))
             ticket, written, must_wait = sent
-            if literals.is_pickling and (given := literals.among(args, kwargs)):
+            if literals.is_pickling and (given := literals.among(args, kwargs, self._behind)):
                 results = range(ticket + 1, ticket + 1 + line.results)
                 self._waiter.aliases.literals.update(dict.fromkeys(results, given))
             if ticket == self._waiter.aliases.mortal_ticket and caller not in self._sites.mapping:
@@ -273,6 +273,11 @@ class Caller:
         if line.operands is not None and native.real_type(value) is np.ndarray:
             self._trusted.add(site)
         return value
+
+    def _behind(self, item: Any) -> list[Any]:
+        if version := pending_version(item):
+            return [*self._waiter.aliases.literals.get(version, {}).values()]
+        return [] if unwrap(item) is item else [unwrap(item)]
 
     def _outlast_arguments(self, site: Site, ticket: int) -> bool:
         """Arguments are kept until all tasks up to their own have said what they made of them."""

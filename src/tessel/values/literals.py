@@ -72,14 +72,19 @@ def note_global(value: Any) -> None:
         _globals.setdefault(value, value)
 
 
-def among(args: Any, kwargs: dict[str, Any]) -> dict[bytes, Any]:
-    """Return the first strings and tuples in a call's arguments, by their contents."""
+def among(
+    args: Any, kwargs: dict[str, Any], behind: Callable[[Any], Any] = lambda item: ()
+) -> dict[bytes, Any]:
+    """Return the first strings and tuples in a call's arguments, by their contents.
+
+    `behind` returns what a future may hold.
+    """
     reached, found = [*args, *kwargs.values()], dict[bytes, Any]()
     for item in reached:
         cls = type(item)
         if (cls is str and len(item) > 1) or (cls is tuple and _is_literal(item)):
             found.setdefault(_key(item), item)
-        parts = item if cls in (list, tuple) else ()
+        parts = item if cls in (list, tuple) else behind(item)
         if cls is dict:
             parts = itertools.chain(item.values(), item)
         elif cls not in ATOMS and is_user_class(cls):

@@ -2,7 +2,7 @@
 #: Equal strings, tuples, dates and NaNs of your own may be one object line by line and several here, or the reverse.
 #: That shows in `is`, and in the bytes of a pickle, though not in what it holds. Compare values.
 #: Shows: another stdout: exit status 0
-"""A computed string passes through two tasks."""
+"""A task computes a string, and three others keep it."""
 
 import pickle
 
@@ -14,5 +14,10 @@ def wrap(item):
     return [item]
 
 
-name = "ssp" + str(245)
-print(len(pickle.dumps([wrap(wrap(name)) for _ in range(3)])))
+@task
+def label(number):
+    return f"ssp{number}"
+
+
+name = label(245)
+print(len(pickle.dumps([wrap(name) for _ in range(3)])))
