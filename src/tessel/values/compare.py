@@ -156,6 +156,11 @@ class _Comparison:
         except CannotTravel:  # The class forbids pickles.
             return self._parts(type(old), *(reducers.reduce_instance(e)[2] for e in (old, new)))
         before, after = reducers.attributes(old), reducers.attributes(new)
+        for name, item in after.items():  # Each call would start a new generator anew.
+            if _count_streams(item) > _count_streams(before.get(name)) and not hooks.is_followed(
+                item
+            ):
+                return f".{name}"
         for name, item in before.items():
             if item is None or item is False or unabridged.is_local(item, can_travel):
                 continue
@@ -199,7 +204,11 @@ def _is_stream(cls: type, old: dict[Any, Any], new: dict[Any, Any], name: Any) -
     """A generator in a `cached_property` is no cache: each worker would start it anew."""
     if name in old or not is_user_class(cls) or hooks.is_followed(new.get(name)):
         return False
-    return any(map(is_stream, parts(new.get(name))[0]))
+    return _count_streams(new.get(name)) > 0
+
+
+def _count_streams(value: Any) -> int:
+    return sum(map(is_stream, parts(value)[0]))
 
 
 def is_cache(cls: type, name: str, before: Any) -> bool:
