@@ -69,11 +69,11 @@ class Waiter:
         files.retirer.judge = judge = Judge(
             link,
             sites,
-            Named(lambda: min(link.settled, output.cleared())),
+            Named(lambda: min(link.settled, output.cleared()), self.aliases.read),
             files.retirer.later_reports,
         )
-        self.aliases.on_objects = judge.objects.note_call
-        Entries(link, judge, output)
+        self._entries = entries = Entries(link, judge, output)
+        self.aliases.on_objects, self.aliases.on_sync = entries.note_call, judge.objects.note_sync
         self.ambient = Follower(output, sites, Heir(link, judge, output), link)
         self.submitter = Submitter(link, self, sites, files, output)
         replays = self.submitter.replays
@@ -159,6 +159,7 @@ class Waiter:
         self._output.catch_up()
         self.ambient.check(newest)
         self.aliases.after_sync()
+        self._entries.check()
         if failed:
             self._failures.raise_error(min(failed, key=_ticket))
         return unfinished
@@ -183,6 +184,7 @@ class Waiter:
         self.ambient.look()
         self.ambient.check()
         self.aliases.check()
+        self._entries.check()
 
     def _fetch(
         self, versions: list[int], known: list[Report] | None, *, partial: bool = False

@@ -90,6 +90,7 @@ class Watched:
         is_task = hasattr(self._function, "__tessel_function__")
         self._is_watched = can_watch and not is_task
         self._usual = self._fill if self._is_watched else self._function
+        self._compute = self._function
         self.may_print = code is not None and not _PRINTING.isdisjoint(summarize(code).words)
         #: Whether it prints, or has opened a file, which may change.
         self._tells_all = self.may_print
@@ -108,8 +109,8 @@ class Watched:
         variable = Variable(holder_of(self.cache), name) if name else None
         if variable:
             hooks.before_entry(variable, self)
-        compute = functools.partial(self._function, *args, **kwargs)
-        if not name:
+        compute = functools.partial(self._compute, *args, **kwargs)
+        if not (name := name or (key and _name_by_contents(arguments))):
             return hooks.make_entry(variable, compute, self)
         digests: tuple[int | None, int | None] | None = None
         opens, is_told = _files_opened(), True
@@ -134,7 +135,9 @@ class Watched:
 
     def _settings(self) -> Iterator[Any]:
         """Yield the values that the function names, in its own module or in one that it names."""
-        summary, names = summarize(self._code), self._function.__globals__
+        if self._code is None:
+            return
+        summary, names = summarize(self._code), getattr(self._function, "__globals__", {})
         for value in map(names.get, summary.globals):
             if type(value) is type(gc):
                 inside = map(vars(value).get, sorted(summary.words))
@@ -231,7 +234,10 @@ class Copy(Watched):
         super().__init__(cache, inner)
         #: What tasks have made here that can change, or that no other process may make again.
         self.kept: dict[Kept, None] = {}
-        self._depth, self._looking = 0, self._look_for_spare  # It must outlive a change of aim.
+        self._depth = 0
+        if not self._is_watched:  # Only its outermost calls are.
+            self._usual, self._compute = self._fill, self._recurse
+            _aim(inner, self._usual)
 
     def _clear(self) -> None:
         super()._clear()
@@ -299,23 +305,28 @@ class Copy(Watched):
         try:
             _replay(made, self.cache, self._inner)
         finally:
-            must_look = self._spare is not None and not self._is_watched
-            _aim(self._inner, self._looking if must_look else self._usual)
+            _aim(self._inner, self._usual)
 
-    def _look_for_spare(self, /, *args: Any, **kwargs: Any) -> Any:
+    def _recurse(self, /, *args: Any, **kwargs: Any) -> Any:
         """A deep recursion has no room for more frames, so its cache gets all spare entries."""
-        with contextlib.suppress(_Missing):
-            return self._spare_cache()(*args, **kwargs)
-        if self._depth == _MAX_DEPTH:
-            try:
-                _replay(marshal.loads(self._spare[1]), self.cache, self._inner)
-            finally:
-                _aim(self._inner, self._function)
+        if self._spare is not None:
+            with contextlib.suppress(_Missing):
+                return self._spare_cache()(*args, **kwargs)
+            if self._depth == _MAX_DEPTH:
+                spare, self._spare = self._spare, None
+                _replay(marshal.loads(spare[1]), self.cache, self._inner)
+        _aim(self._inner, self._function if self._spare is None else self._compute)
+        misses = self.cache.cache_info().misses
+        hooks.tell(*(event := ("recursing", catalog.keys.get(id(self.cache), ""))))
         self._depth += 1
         try:
             return self._function(*args, **kwargs)
         finally:
             self._depth -= 1
+            if not hooks.withdraw(*event) and self.cache.cache_info().misses != misses:
+                hooks.tell("recursed", event[1])
+            inside = self._function if self._spare is None else self._compute
+            _aim(self._inner, inside if self._depth else self._usual)
 
     def _spare_cache(self) -> Any:
         checksum, data = self._spare
@@ -430,6 +441,16 @@ def _name_of(arguments: tuple[tuple[Any, ...], tuple[Any, ...]]) -> str:
         for each in _given((*arguments, None))
     ]
     return repr((names, [keyword for keyword, _ in arguments[1]])) if all(names) else ""
+
+
+def _name_by_contents(arguments: tuple[tuple[Any, ...], tuple[Any, ...]]) -> str:
+    """Keys that are equal may have other such names, so these do not serve for residue."""
+    from tessel.values import codec, members  # Not earlier: they import this module.
+
+    if not ([*_identities(arguments)] or any(map(callable, _given((*arguments, None))))):
+        with contextlib.suppress(Exception):
+            return f"={codec.fingerprint(arguments, members.stop_at_pending):x}"
+    return ""
 
 
 def _is_own_key(item: object) -> bool:

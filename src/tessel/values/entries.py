@@ -113,6 +113,14 @@ class Entry:
     def is_made_elsewhere(value: Value) -> bool:
         return _RESULT in (value.pieces or {})
 
+    @staticmethod
+    def result_in(value: Value) -> Piece | None:
+        return (value.pieces or {}).get(_RESULT)
+
+    @staticmethod
+    def with_result(value: Value, piece: Piece) -> Value:
+        return value.changed({_RESULT: piece})
+
     @classmethod
     def made_by(cls, variable: Variable, value: Value) -> "Entry | None":
         """Return the entry that another process has made, if it was not to be made again."""

@@ -29,7 +29,7 @@ is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 
 #: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731
-#: Takes an event back if nothing has been printed or told since, and says whether it has.
+#: Takes an event back if nothing has been printed or logged since, and says whether it has.
 withdraw: Callable[..., bool] = lambda *event: False  # noqa: E731
 #: Says whether the last thing printed is an event that ends with this list, which may still grow.
 has_just_told: Callable[[list[Any]], bool] = lambda ending: False  # noqa: E731
@@ -67,6 +67,10 @@ is_followed: Callable[[object], bool] = lambda value: False  # noqa: E731
 before_entry: Callable[[Any, Any], None] = lambda variable, owner: None  # noqa: E731
 #: Told the holder of a cache that has been cleared.
 forget_entries: Callable[[str], None] = lambda holder: None  # noqa: E731
+#: Whether any call may have a class with a `cached_property`.
+has_sent_properties = False
+#: Told of an object whose `__dict__` the user's code is about to use, or to delete from.
+before_opening: Callable[[Any], None] = lambda instance: None  # noqa: E731
 #: Returns what other processes can know one of the script's objects by, if anything.
 name_of: Callable[[object], str] = lambda instance: ""  # noqa: E731
 

@@ -4,9 +4,32 @@ import functools
 from typing import Any
 
 from tessel.values import hooks
+from tessel.values.by_class import ByClass
+from tessel.values.modules import is_user_class
 from tessel.values.residue import Variable
 
 __tessel__ = None  # A property may return futures through this module.
+HOLDER = "the cached property "
+
+
+@ByClass
+def can_be_named(cls: type) -> bool:
+    return is_user_class(cls) and bool(cls.__weakrefoffset__)
+
+
+@ByClass
+def holders_of(cls: type) -> dict[str, str]:
+    """Return the names of a user's class's cached properties, by their holders."""
+    bases = reversed(cls.__mro__) if is_user_class(cls) else ()
+    members = {name: each for base in bases for name, each in vars(base).items()}
+    found = (
+        name for name, each in members.items() if issubclass(type(each), functools.cached_property)
+    )
+    return {_holder(cls, name): name for name in found}
+
+
+def _holder(cls: type, name: str) -> str:
+    return f"{HOLDER}{cls.__qualname__}.{name}"
 
 
 @functools.cache
@@ -17,7 +40,7 @@ def watch() -> None:
     def __get__(self: Any, instance: object, owner: type | None = None) -> Any:
         if not (name := hooks.name_of(instance)) or self.attrname in vars(instance):
             return get(self, instance, owner)
-        holder = f"the cached property {type(instance).__qualname__}.{self.attrname}"
+        holder = _holder(type(instance), self.attrname)
         hooks.before_entry(variable := Variable(holder, name), instance)
         compute = functools.partial(get, self, instance, owner)
         hooks.tell("filling", holder, name)
@@ -27,6 +50,8 @@ def watch() -> None:
             hooks.tell("filled", holder, name, None)
             raise
         hooks.tell("filled", holder, name, (None, None))
+        if not hooks.in_worker:  # Calls now bring it, so any later fill is one line by line too.
+            hooks.tell("cleared", holder, name)
         return value
 
     kind.__get__ = __get__

@@ -26,7 +26,7 @@ from typing import Any, TypeVar
 import cloudpickle
 import numpy as np
 
-from tessel.values import _defaults, arrays, caches, finalizers, foreign, handles
+from tessel.values import _defaults, arrays, caches, finalizers, foreign, handles, hooks
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import by_class, find_compiled, find_import, is_user_class
 
@@ -431,6 +431,7 @@ def _reduce_property(value: property) -> Reduction:
 
 
 def _reduce_cached_property(value: Any) -> Reduction:
+    hooks.has_sent_properties = True
     return functools.cached_property, (value.func,), {"attrname": value.attrname}
 
 

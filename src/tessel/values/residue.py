@@ -15,6 +15,8 @@ from xxhash import xxh3_64_intdigest as hash64
 NOWHERE = ""
 #: In a variable's name, one of the script's objects: as a worker knows it, and as the script does.
 OBJECT, SERIAL = re.compile(r"<object (\d+)>"), re.compile(r"<#([\d.]+)>")
+#: An object of an input is numbered by a multiple of this, plus its own number in that input.
+INPUT_STEP = 2**32
 
 
 class Variable(NamedTuple):
@@ -119,6 +121,17 @@ class Lookups(msgspec.Struct, array_like=True):
     may_print: bool = False  #: Whether making an entry may.
 
 
+class Made(msgspec.Struct, array_like=True):
+    """What a fill of a `cached_property` gave; see `values.made`."""
+
+    digest: int
+    names: list[str]  #: Of the script's objects in it.
+    piece: Piece | None = None  #: The value, if it is small and a copy would do.
+
+    def is_like(self, other: "Made") -> bool:
+        return (self.digest, self.names) == (other.digest, other.names)
+
+
 class Left(msgspec.Struct, array_like=True):
     code: int  #: The digest of its task's.
     holders: list[str]  #: Those that it used.
@@ -131,6 +144,7 @@ class Left(msgspec.Struct, array_like=True):
     unfit: list[str]
     lookups: dict[str, Lookups] = {}  #: By holder.
     variables: Touches | None = None
+    made: dict[Variable, Made] = {}
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -79,11 +79,6 @@ class Arguments(Decoder):
         self.args = self.each(args)
         self.kwargs = dict(zip(kwargs, self.each(kwargs.values()), strict=True)) if kwargs else {}
 
-    @property
-    def first_read(self) -> int:
-        """The number of the first of its `objects` that the call only reads."""
-        return self._own
-
     def member(self, position: int, index: int) -> Any:
         return self._group(position)[index]
 

@@ -6,19 +6,23 @@ have left alike, such as a table that an object loads at its first use, stays fo
 
 import logging
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
-from tessel.values import caches, errors, hooks
+from tessel.values import caches, codec, errors, hooks, made
 from tessel.values.entries import Entry
 from tessel.values.nodes import ATOMS
 from tessel.values.parts import is_stream
-from tessel.values.residue import FRESH, OBJECT, Lookups, State, Variable
+from tessel.values.properties import can_be_named, holders_of
+from tessel.values.residue import FRESH, INPUT_STEP, OBJECT, Lookups, Made, Piece, State, Variable
 from tessel.worker.files.footprint import How
 from tessel.worker.files.table import REMOVED, WRITTEN
 from tessel.worker.files.view import View
 
 _MOST_WATCHED_FILLS = 256  # In one call. Later ones are taken to have no effect.
+#: A property's value goes in every ticket if it is tiny, or else in one while the worker has room.
+_TINY_BYTES, _SMALL_BYTES, _ROOM_BYTES = 128, 2**16, 2**20
+_Objects = Callable[[], Iterable[tuple[int, Iterable[tuple[int, Any]]]]]
 _Handlers = set[tuple[logging.Logger, logging.Handler]]
 
 
@@ -27,8 +31,12 @@ class Entries:
         """`checksum` is of the compiled libraries' state."""
         self._view, self._checksum = view, checksum
         self._start: State = {}
-        self._objects: list[Any] = []  # Those that the call has brought.
-        self._numbers: dict[int, int] = {}
+        self._read_objects: _Objects = tuple
+        self._objects: dict[int, tuple[int, Any]] | None = None  # Those, with numbers, by id.
+        self._filled: dict[Variable, Any] = {}  # The owners of the properties that the task fills.
+        self.made: dict[Variable, Made] = {}  #: What it has made for them.
+        self._sent: set[int] = set()  # Digests of those whose values a ticket has had.
+        self._room = _ROOM_BYTES
         self._properties: list[Entry] = []  # Of those objects.
         self._made: list[Entry] = []  # In caches, by the running task.
         self._followed: set[int] = set()  # The ids of their values, until the call has ended.
@@ -39,19 +47,19 @@ class Entries:
         self._cleared: set[str] = set()  # Holders, by the running task.
         self._steady: set[Variable] = set()
         self._handlers: dict[Variable, _Handlers] = {}  # That making an entry has added.
-        self._fills = self._first = 0
+        self._fills = 0
         self.ticket = 0  #: The running call's.
-        hooks.make_entry, hooks.name_of = self._make, self._name_of
-        hooks.forget_entries = self._forget
+        hooks.make_entry, hooks.name_of = self._fill, self._name_of
+        hooks.forget_entries, hooks.before_entry = self._forget, self._before_entry
         hooks.is_followed = lambda value: id(value) in self._followed
 
     @property
     def has_any(self) -> bool:
-        return bool(self._properties or self._uses or self._fills)
+        return bool(self._properties or self._uses or self._fills or self._filled)
 
-    def bring(self, objects: list[Any], first: int) -> None:
-        """A call has brought these. It only reads those from the `first` on."""
-        self._objects, self._first, self._numbers, self._followed = objects, first, {}, set()
+    def bring(self, read_objects: _Objects) -> None:
+        """See `Arguments.read_objects`."""
+        self._read_objects, self._objects, self._followed = read_objects, None, set()
 
     def before_task(self, start: State | None) -> State:
         """Return what the task starts from, which is the worker's choice unless one is given."""
@@ -70,13 +78,26 @@ class Entries:
             else:
                 caches.evict(entry)
         self._start = start
+        self._fill_given()
         return start
+
+    def _fill_given(self) -> None:
+        """A task may delete what a property has kept, so that has to be there beforehand."""
+        given = {v for v, e in self._start.items() if e.can_travel and Entry.is_made_elsewhere(e)}
+        for _, each in self._numbered().values() if given else ():
+            for holder, attribute in holders_of[type(each)].items():
+                if Variable(holder, self._name_of(each)) in given:
+                    getattr(each, attribute)
 
     def count(self, reached: list[Any]) -> None:
         self._uses = {cache: cache.cache_info() for cache in reached}
 
     def after_task(self) -> tuple[set[str], State]:
         """Return the holders that the task has used, and their state."""
+        filled, self._filled = self._filled, {}
+        for name, owner in filled.items():
+            if holders_of[type(owner)][name.holder] not in vars(owner):
+                self._note_deleted(name)
         properties, uses, self._properties, self._uses = self._properties, self._uses, [], {}
         self._fills, self._followed = 0, {id(entry.result) for entry in properties}
         used = {caches.holder_of(each): each for each in uses if each.cache_info() != uses[each]}
@@ -85,10 +106,11 @@ class Entries:
         self.lookups = {holder: lookups for holder, lookups in found if lookups}
         holders, self._cleared = holders | self._cleared, set()
         end, self._start = dict(self._start), {}
+        holders.update(variable.holder for variable in filled)
         # With no hit, a task has had only the entries that it made.
         has_hit = not uses or any(cache.cache_info().hits != uses[cache][0] for cache in uses)
-        kept, made, self._made = caches.kept_entries(), self._made, []
-        for entry in (*(kept if has_hit else made), *properties):
+        kept, new, self._made = caches.kept_entries(), self._made, []
+        for entry in (*(kept if has_hit else new), *properties):
             if entry.has_lost_change() and (entry in properties or caches.has(entry)):
                 caches.evict(entry)
                 self.unfit.append(entry.variable.holder if entry.variable else "a cache")
@@ -109,6 +131,13 @@ class Entries:
                 end[variable] = entry.value
         return holders, {v: e for v, e in end.items() if v.holder in holders and e != FRESH}
 
+    def _note_deleted(self, variable: Variable) -> None:
+        """The task has emptied a property."""
+        self._properties = [each for each in self._properties if each.variable != variable]
+        self._start = {v: value for v, value in self._start.items() if v != variable}
+        self.made.pop(variable, None)
+        hooks.tell("cleared", *variable)
+
     def _note(self, variable: Variable, entry: Entry, *, is_changed: bool) -> None:
         if OBJECT.search(variable.name):
             caches.evict(entry)  # Its key is this call's copy of an object.
@@ -122,10 +151,44 @@ class Entries:
         self._handlers = {v: added for v, added in self._handlers.items() if v.holder != holder}
         self._cleared.add(holder)
 
+    def _numbered(self) -> dict[int, tuple[int, Any]]:
+        if self._objects is None:
+            self._objects = {
+                id(each): (tag - where * INPUT_STEP, each)
+                for where, objects in self._read_objects()
+                for tag, each in objects
+                if not where or can_be_named[type(each)]
+            }
+        return self._objects
+
     def _name_of(self, instance: object) -> str:
-        if self._objects and not self._numbers:
-            self._numbers = {id(e): at for at, e in enumerate(self._objects) if at >= self._first}
-        return f"<object {self._numbers[id(instance)]}>" if id(instance) in self._numbers else ""
+        return f"<object {found[0]}>" if (found := self._numbered().get(id(instance))) else ""
+
+    def _before_entry(self, variable: Variable, owner: Any) -> None:
+        if variable in self._filled:
+            self._note_deleted(variable)
+
+    def _fill(self, variable: Variable | None, compute: Callable[[], Any], owner: Any) -> Any:
+        if not (variable and (attribute := holders_of[type(owner)].get(variable.holder))):
+            return self._make(variable, compute, owner)
+        self._filled[variable] = owner
+
+        def compute_and_note() -> Any:
+            if described := made.describe(compute()):
+                self.made[variable] = described
+                if described.digest not in self._sent and made.can_be_replaced(owner, attribute):
+                    described.piece = self._piece(vars(owner)[attribute], described.digest)
+            return vars(owner)[attribute]
+
+        return self._make(variable, compute_and_note, owner)
+
+    def _piece(self, value: Any, digest: int) -> Piece | None:
+        if (size := sum(map(len, encoded := codec.encode([value])))) > _TINY_BYTES:
+            if size > min(_SMALL_BYTES, self._room):
+                return None
+            self._room -= size
+            self._sent.add(digest)
+        return Piece(b"".join(encoded))
 
     def _make(self, variable: Variable | None, compute: Callable[[], Any], owner: Any) -> Any:
         value = self._start.get(variable, FRESH) if variable else FRESH

@@ -204,7 +204,7 @@ class Executor:
             self._fail(call, errors.raised[0] if errors.raised else error)
             failed = True
         if self._arguments is not None:
-            self._residue.entries.bring([], 0)
+            self._residue.entries.bring(tuple)
             self._arguments.release(reusable=not failed)
             self._arguments = None
         if self._is_touched or failed:
@@ -320,7 +320,7 @@ class Executor:
             program.settle()
         self._defaults.begin(call, arguments)
         arguments.watch()
-        self._residue.entries.bring(arguments.objects, arguments.first_read)
+        self._residue.entries.bring(arguments.read_objects)
         return arguments
 
     def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:

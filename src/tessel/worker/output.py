@@ -33,6 +33,7 @@ _ADD_SEALS, _SEAL_SHRINK = 1033, 2
 _MAX_COPIED_BYTES = 2**20  # Between calls.
 #: The events of a forked process that outlive it, line by line.
 _LASTING = ("log",)
+_OF_FILLS = "filling", "filled", "cleared", "recursing"
 
 
 def _memory_file() -> int:
@@ -135,9 +136,15 @@ class Capture:
             os.write(self._told, marshal.dumps((self._position(), event)))
 
     def _withdraw(self, *event: Any) -> bool:
-        if is_last := [(self._position(), event)] == self._writes[-1:]:
-            self._writes.pop()
-        return is_last
+        writes, length = self._writes, self._position()
+        for at in range(len(writes) - 1, -1, -1):
+            position, told = writes[at]
+            if position != length or type(told) is not tuple or told[0] not in _OF_FILLS:
+                break
+            if told == event:
+                del writes[at]
+                return True
+        return False
 
     def _before_fork(self) -> None:
         if self._told < 0:

@@ -114,6 +114,7 @@ class Residue:
                     unfit,
                     self.entries.lookups,
                     self._touches,
+                    made=self.entries.made,
                 )
             )
         self.forget()
@@ -121,6 +122,7 @@ class Residue:
     def forget(self) -> None:
         self._start, self._holders, self._end, self._parts = Start(is_own=True), set(), {}, {}
         self._carried.unfit, self.entries.unfit, self._touches = [], [], None
+        self.entries.made = {}
         self.is_busy = self.is_compared = False
 
     def _digests(

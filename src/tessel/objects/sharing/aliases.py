@@ -105,7 +105,7 @@ class Aliases:
         self._ticket = 0  # Of the last call.
         self._last_given: tuple[list[int], dict[int, int]] = [], _NO_TOKENS
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
-        self._read: set[int] = set()
+        self.read: set[int] = set()
         self._written: set[int] = set()
         self.literals: dict[int, dict[bytes, Any]] = {}  #: By result; see `values.literals.among`.
         self._time = 0.0
@@ -148,7 +148,9 @@ class Aliases:
             self._for_prints.spend(began)
             self.after_sync()
 
-    #: Told of each call that brings any.
+    #: Told of each synced version that calls have had to do with, and its objects by tag.
+    on_sync: Callable[[int, dict[int, Any]], None] = staticmethod(lambda version, tagged: None)
+    #: Told of each call that brings objects or has inputs.
     on_objects: Callable[[int, Encoder], None] = staticmethod(lambda ticket, encoder: None)
 
     def note_call(
@@ -167,12 +169,13 @@ class Aliases:
             else:
                 self._written.update(range(first, first + len(writes)))
         if inputs:
-            self._read.update(inputs)
+            self.read.update(inputs)
             groups = suspects.of(inputs) if len(inputs) > 1 else suspects.get(inputs[0], groups)
         if keeper.has_young:
             self._look_around(ticket)
-        if encoder.objects:
+        if encoder.objects or inputs:
             self.on_objects(ticket, encoder)
+        if encoder.objects:
             last = self._last_lent.get(site)
             is_usual = last and last[0] == encoder.numbers and not (written or encoder.sealed)
             if last and is_usual and keeper.lend_again(last[2], ticket):
@@ -236,7 +239,7 @@ class Aliases:
 
     def is_involved(self, version: int, data: codec.Buffer) -> bool:
         """Say whether a version could have anything in common with another."""
-        if version in self._read or codec.is_shared(data):
+        if version in self.read or codec.is_shared(data):
             return data[0] != codec.ATOM_FORM[0]
         return version in self._written and data[0] != codec.ARRAY_FORM[0]
 
@@ -279,6 +282,7 @@ class Aliases:
         # A bare array's stand-in may be trapped, and so not look like one.
         tagged = {codec.WHOLE: group[0]} if codec.WHOLE in healed else None
         tagged = tagged or decoded_identities(group, objects)
+        self.on_sync(version, tagged)
         tokens = {tag: keeper.lend(item, now).token for tag, item in tagged.items()}
         if any(_is_users[type(item)] and _has_noticed_end(item) for item in tagged.values()):
             self.mortal_ticket = self.mortal_ticket or 1
@@ -400,7 +404,7 @@ class Aliases:
             self.sweep()
 
     def _note_dropped(self, versions: list[int]) -> None:
-        self._read.difference_update(versions)
+        self.read.difference_update(versions)
         for version in versions if self.literals else ():
             self.literals.pop(version, None)
         self._written.difference_update(versions)

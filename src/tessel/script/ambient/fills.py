@@ -21,7 +21,20 @@ class Fills:
         self._entries: dict[str, dict[str, Any]] = collections.defaultdict(dict)
         self._repeated: list[bool] = []  # For each fill that has begun.
         output.notices |= {"filling": self._begin, "filled": self._end, "cleared": self._forget}
+        output.notices |= {"recursing": lambda cache: None, "recursed": self._recurse}
+        self._printers: dict[str, int] = {}  # By recursive cache, the first call that printed.
         hooks.tell = output.tell
+
+    def _recurse(self, cache: str) -> None:
+        """It has printed, and nothing says for which entries."""
+        first = self._printers.setdefault(cache, self._output.ticket)
+        if first != self._output.ticket and not self._output.is_muted:
+            name = getattr(catalog.objects.get(cache), "__name__", cache)
+            problem = (
+                f"the cached function {name} calls itself and prints, and this task may repeat what"
+                " it printed in another. Print outside it, or call it in the script first"
+            )
+            self._output.object_to(TaskMisuse(problem), self._output.site)
 
     def _begin(self, cache: str, arguments: str) -> None:
         self._repeated.append(self._own(arguments) in self._entries[cache])
@@ -54,5 +67,6 @@ class Fills:
     def _own(self, arguments: str) -> str:
         return self._objects.names_in(self._output.ticket).own(arguments)
 
-    def _forget(self, cache: str) -> None:
-        self._entries.pop(cache, None)
+    def _forget(self, cache: str, arguments: str = "") -> None:
+        self._printers.pop(cache, None)
+        (self._entries[cache] if arguments else self._entries).pop(arguments or cache, None)

@@ -4,19 +4,26 @@ The first such fill waits for the calls that may have, and later ones do if any 
 there. If a call that was not waited for turns out to have changed the entry, the job stops.
 """
 
+import contextlib
+import functools
 import os
 import sys
+import traceback
 from collections.abc import Callable
 from typing import Any
 
 from tessel.client.link import Link
 from tessel.client.threads import is_own_thread
+from tessel.script import engine
 from tessel.script.printing.output import Output
 from tessel.script.residue.judge import Judge
 from tessel.script.residue.lines import users_line
-from tessel.values import caches, hooks
+from tessel.values import caches, calls, codec, decoder, encoder, hooks, made, properties, reducers
+from tessel.values.encoder import Encoder
 from tessel.values.entries import Entry
-from tessel.values.residue import Lookups, Variable
+from tessel.values.residue import FRESH, Lookups, Variable
+
+_CODEC = {each.__file__ for each in (codec, calls, encoder, decoder, reducers)}
 
 
 class Entries:
@@ -26,6 +33,86 @@ class Entries:
         self._filled: set[str] = set()  # Holders.
         hooks.make_entry, hooks.name_of = self._make, judge.objects.name_of
         hooks.before_entry, hooks.forget_entries = self._wait, self._forget
+        hooks.before_opening = self._open
+        self._opened: object = None
+        #: Values that stand for lost ones, which the script may only delete: each with its owner.
+        self._stand_ins: dict[Variable, tuple[Any, Any]] = {}
+
+    def note_call(self, ticket: int, encoder: Encoder) -> None:
+        if not (hooks.has_sent_properties or caches.are_reached()):
+            return
+        self._judge.objects.note_call(ticket, encoder)
+        for each in encoder.objects[: encoder.written_objects]:
+            for variable in self._properties_of(each):
+                self._end(variable, ticket)
+        self.check()
+
+    def check(self) -> None:
+        stand_ins, self._stand_ins = self._stand_ins, {}
+        for variable, (owner, value) in stand_ins.items():
+            if any(each is value for each in reducers.attributes(owner).values()):
+                raise self._refusal(variable)
+
+    def _refusal(self, variable: Variable) -> BaseException:
+        return self._judge.refusal(
+            [], variable, f"the script, at {users_line(sys._getframe()) or 'its end'},"
+        )
+
+    def _properties_of(self, instance: object) -> dict[Variable, str]:
+        holders = properties.holders_of[type(instance)] if (name := hooks.name_of(instance)) else {}
+        return {Variable(holder, name): attribute for holder, attribute in holders.items()}
+
+    def _end(self, variable: Variable, ticket: int) -> None:
+        self._judge.firsts.end(ticket, variable)
+        self._judge.firsts.catch_up(self._link.settled)
+
+    def _open(self, item: Any) -> None:
+        """Give an object the properties that tasks have filled, since it may now lose them."""
+        is_pending = hooks.is_pending(item)
+        if not (is_pending or properties.holders_of[type(item)]) or self._is_own_doing():
+            return
+        item = engine.get().sync(item) if is_pending else item
+        for variable, attribute in self._properties_of(item).items():
+            if attribute not in vars(item):
+                if self._judge.objects.last_call[id(item)] >= self._link.settled:
+                    self._output.drain_past_failure()
+                self._judge.firsts.catch_up(self._link.settled)
+                if not self._judge.firsts.stands(variable):
+                    continue
+                self._opened = item
+                with contextlib.suppress(Exception):  # The object may be half changed.
+                    getattr(item, attribute)
+                self._opened = None
+            self._end(variable, self._link.next_ticket)
+
+    def _is_own_doing(self) -> bool:
+        """An encoder runs the user's `__getstate__`, say."""
+        files = (frame.f_code.co_filename for frame, _ in traceback.walk_stack(sys._getframe()))
+        return is_own_thread() or os.getpid() != self._process or not _CODEC.isdisjoint(files)
+
+    def _as_first(self, variable: Variable, compute: Callable[[], Any], owner: Any) -> Any:
+        """Return what the first fill of a property made. The object may have changed since."""
+        firsts, attribute = self._judge.firsts, self._properties_of(owner)[variable]
+        firsts.catch_up(self._link.settled)
+        is_awaited = self._judge.objects.last_call[id(owner)] >= self._link.settled
+        is_compared = firsts.stands(variable) or (is_awaited and not firsts.is_ending(variable))
+        value = compute()
+        if is_compared and (own := made.describe(value)):
+            firsts.note(variable, own)
+            if (first := firsts.other_than(variable, own)) and first.piece:
+                entry = Entry.made_by(variable, Entry.with_result(FRESH, first.piece))
+                value = entry and entry.result
+            elif first:
+                del vars(owner)[attribute]
+                if not ((again := made.describe(compute())) and again.is_like(own)):
+                    firsts.noisy.add(variable.holder)
+                elif self._opened is owner:
+                    self._stand_ins[variable] = owner, value
+                else:
+                    del vars(owner)[attribute]
+                    raise self._refusal(variable)
+        self._end(variable, self._link.next_ticket)
+        return value
 
     def _wait(self, variable: Variable, owner: Any) -> None:
         link, judge = self._link, self._judge
@@ -48,12 +135,14 @@ class Entries:
             judge.filled.append(
                 (link.next_ticket, variable.holder, Lookups(limit, [variable.name]))
             )
+        if variable in self._properties_of(owner):
+            compute = functools.partial(self._as_first, variable, compute, owner)
         if link.settled >= link.next_ticket:
             judge.catch_up(link.next_ticket)
         if (value := judge.state.get(variable)) is None:
             return compute()
         if value.pieces is None:
-            raise judge.refusal([], variable, f"the script, at {users_line(sys._getframe())},")
+            raise self._refusal(variable)
         entry = Entry.made_by(variable, value) or Entry(variable, compute())
         entry.give(value)
         judge.overridden.append((link.next_ticket, variable.__eq__))  # Calls now bring it along.

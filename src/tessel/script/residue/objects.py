@@ -1,107 +1,129 @@
 """Which of the script's objects a call's copies stand for, where residue is about one of them.
 
 A worker knows an object as `<object N>`, by its place in the call. Here it is `<#N>` in all calls.
+An object inside a result is known by that version, also once the script has synced it.
 """
 
-import functools
 import itertools
 import re
 import weakref
 from collections import deque
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Container, Sequence
+from typing import Any, TypeVar
 
-from tessel.values import caches
+from tessel.values import caches, hooks, properties
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
-from tessel.values.modules import is_user_class
-from tessel.values.residue import OBJECT, SERIAL, State
+from tessel.values.residue import INPUT_STEP, OBJECT, SERIAL, State, Variable
 
-_MOST_IN_A_CALL = 1024
-
-
-@ByClass
-def _has_properties(cls: type) -> bool:
-    members = (member for base in cls.__mro__ for member in vars(base).values())
-    return is_user_class(cls) and any(type(m) is functools.cached_property for m in members)
+_MOST_IN_A_CALL = 1024  #: Unless some have properties.
+_T = TypeVar("_T")
 
 
 @ByClass
-def _may_have_entries(cls: Any) -> bool:
-    return _has_properties[cls] or (is_user_class(cls) and cls.__hash__ is object.__hash__)
+def _may_be_a_key(cls: Any) -> bool:
+    return properties.can_be_named[cls] and cls.__hash__ is object.__hash__
+
+
+def _only(state: dict[Variable, _T], is_known: Callable[[int], bool]) -> dict[Variable, _T]:
+    return {
+        variable: value
+        for variable, value in state.items()
+        if all(each.isdigit() and is_known(int(each)) for each in SERIAL.findall(variable.name))
+    }
 
 
 class Names:
     """One call's."""
 
-    def __init__(self, ticket: int, serials: dict[int, int]) -> None:
-        self._ticket, self._serials = ticket, serials
+    def __init__(self, ticket: int, serials: dict[int, int], inputs: Sequence[int] = ()) -> None:
+        self._ticket, self.serials, self.inputs = ticket, serials, inputs
 
     def own(self, text: str) -> str:
         def name(found: re.Match[str]) -> str:
-            return f"<#{self._serials.get(int(found[1])) or f'{self._ticket}.{found[1]}'}>"
+            where, tag = divmod(int(found[1]), INPUT_STEP)
+            if 0 < where <= len(self.inputs):
+                return f"<#{self.inputs[where - 1] * INPUT_STEP + tag}>"
+            return f"<#{self.serials.get(int(found[1])) or f'{self._ticket}.{found[1]}'}>"
 
         return OBJECT.sub(name, text)
 
-    def for_script(self, state: State) -> State:
+    def for_script(self, state: dict[Variable, _T]) -> dict[Variable, _T]:
         return {v._replace(name=self.own(v.name)): value for v, value in state.items()}
 
     def within_reach(self, state: State) -> State:
-        known = set(map(str, self._serials.values()))
-        return {v: value for v, value in state.items() if known.issuperset(SERIAL.findall(v.name))}
+        known, inputs = set(self.serials.values()), set(self.inputs)
+        return _only(state, lambda serial: serial in known or serial // INPUT_STEP in inputs)
 
     def for_worker(self, state: State) -> State:
-        names = {str(serial): f"<object {number}>" for number, serial in self._serials.items()}
-        return {
-            variable._replace(name=SERIAL.sub(lambda found: names[found[1]], variable.name)): value
-            for variable, value in self.within_reach(state).items()
-        }
+        numbers = {serial: number for number, serial in self.serials.items()}
+
+        def name(found: re.Match[str]) -> str:
+            if (number := numbers.get(serial := int(found[1]))) is None:
+                version, tag = divmod(serial, INPUT_STEP)
+                number = (self.inputs.index(version) + 1) * INPUT_STEP + tag
+            return f"<object {number}>"
+
+        reached = self.within_reach(state).items()
+        return {v._replace(name=SERIAL.sub(name, v.name)): value for v, value in reached}
 
 
 class Named:
-    def __init__(self, first_unfinished: Callable[[], int]) -> None:
-        self._first_unfinished = first_unfinished
+    def __init__(self, first_unfinished: Callable[[], int], read: Container[int]) -> None:
+        """`read` has the versions that calls have read, and that the script still holds."""
+        self._first_unfinished, self._read = first_unfinished, read
         self._count = itertools.count(1)
         self._living: dict[int, tuple[int, object]] = {}  # By id: a serial, and a weak reference.
-        self._calls: dict[int, dict[int, int]] = {}  # By ticket: serials, by number.
+        self._calls: dict[int, Names] = {}  # By ticket.
         self._tickets: deque[int] = deque()
         self.last_call: dict[int, int] = {}  #: Tickets, by the id of each that is alive.
 
     def note_call(self, ticket: int, encoder: Encoder) -> None:
-        counts = (_may_have_entries if caches.are_reached() else _has_properties).__getitem__
-        if not any(map(counts, set(map(type, encoder.objects)))):
+        classes, serials = set(map(type, encoder.objects)), {}
+        has_properties = any(map(properties.holders_of.__getitem__, classes))
+        counts = (properties.can_be_named if has_properties else _may_be_a_key).__getitem__
+        if has_properties or (caches.are_reached() and any(map(counts, classes))):
+            numbered = itertools.islice(enumerate(encoder.objects), encoder.written_objects, None)
+            found = ((n, each) for n, each in numbered if counts(type(each)))
+            first_found = itertools.islice(found, None if has_properties else _MOST_IN_A_CALL)
+            serials = {n: self._serial(each, ticket) for n, each in first_found}
+        elif not (encoder.inputs and (hooks.has_sent_properties or caches.are_reached())):
             return
-        numbered = itertools.islice(enumerate(encoder.objects), encoder.written_objects, None)
-        found = (
-            (n, each) for n, each in numbered if counts(type(each)) and type(each).__weakrefoffset__
-        )
-        serials = {
-            n: self._serial(each, ticket) for n, each in itertools.islice(found, _MOST_IN_A_CALL)
-        }
-        self._calls[ticket] = serials
+        self._calls[ticket] = Names(ticket, serials, encoder.inputs)
         self._tickets.append(ticket)
         first = self._first_unfinished()
         while self._tickets[0] < min(first, ticket):
             del self._calls[self._tickets.popleft()]
 
+    def note_sync(self, version: int, tagged: dict[int, Any]) -> None:
+        if self._tickets and version in self._read:
+            own = {t: each for t, each in tagged.items() if properties.can_be_named[type(each)]}
+            readers = (t for t in reversed(self._tickets) if version in self._calls[t].inputs)
+            last = next(readers, 0) if own else 0
+            for tag, each in own.items():
+                self._serial(each, last, version * INPUT_STEP + tag)
+
     def names_in(self, ticket: int) -> Names:
-        return Names(ticket, self._calls.get(ticket, {}))
+        return self._calls.get(ticket) or Names(ticket, {})
 
     def name_of(self, instance: object) -> str:
         return f"<#{self._living[id(instance)][0]}>" if id(instance) in self._living else ""
 
-    def without_the_dead(self, state: State) -> State:
-        calls = itertools.chain.from_iterable(each.values() for each in [*self._calls.values()])
-        serials = [*calls, *(serial for serial, _ in [*self._living.values()])]
-        return Names(0, dict(enumerate(serials))).within_reach(state)
+    def without_the_dead(self, state: dict[Variable, _T]) -> dict[Variable, _T]:
+        held = _only(state, lambda serial: serial // INPUT_STEP in self._read)
+        known = {serial for serial, _ in [*self._living.values()]}
+        calls = [*self._calls.values()]
+        known.update(*(each.serials.values() for each in calls))
+        inputs = set[int]().union(*(each.inputs for each in calls))
+        return held | _only(state, lambda serial: serial in known or serial // INPUT_STEP in inputs)
 
-    def _serial(self, instance: object, ticket: int) -> int:
+    def _serial(self, instance: object, ticket: int, serial: int = 0) -> int:
         if (key := id(instance)) not in self._living:
             self._living[key] = (
-                next(self._count),
+                serial or next(self._count),
                 weakref.ref(instance, lambda _: self._forget(key)),
             )
-        self.last_call[key] = ticket
+        self.last_call[key] = max(ticket, self.last_call.get(key, 0))
         return self._living[key][0]
 
     def _forget(self, key: int) -> None:

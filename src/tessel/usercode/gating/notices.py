@@ -4,6 +4,7 @@ library.x = a      patching(library, "x").x = a
 library.x[i] = a   filling(library, "x").x[i] = a
 library.pickle(a)  changed(changing(library).pickle(a)), for the registries that are known by name
 library.set_x(a)   setting(library, "set_x").set_x(a), also for any call that is a statement
+x.__dict__         opening(x).__dict__, and likewise `vars(x)`, `del x.a` and `delattr(x, a)`
 @library.f         @decorator(library.f)
 """
 
@@ -63,6 +64,17 @@ def add_notices(tree: ast.AST, imported: Collection[str]) -> None:
             node.value = calling(hook, node.value, placed(ast.Constant(node.attr), node))
         else:
             node.func = calling("setter", node.func)
+    for node in nodes:
+        _add_opening(node)
+
+
+def _add_opening(node: ast.AST) -> None:
+    match node:
+        case ast.Attribute(_, "__dict__") | ast.Attribute(_, _, ast.Del()):
+            node.value = calling("opening", node.value)
+        case ast.Call(ast.Name("vars" | "delattr") | ast.Attribute(_, "__delattr__"), [first, *_]):
+            if not isinstance(first, ast.Starred):
+                node.args[0] = calling("opening", first)
 
 
 def _possible_setters(
@@ -158,6 +170,12 @@ def patching(owner: Any, name: str) -> Any:
         hooks.before_redirect()
     patches.note(owner, name)
     return hooks.assigning(owner) if type(owner).__name__ == "fortran" else owner
+
+
+def opening(item: Any) -> Any:
+    if hooks.has_sent_properties:
+        hooks.before_opening(item)
+    return item
 
 
 def filling(owner: Any, name: str) -> Any:
