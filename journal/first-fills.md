@@ -32,3 +32,11 @@ A value that differs between two fills from one object, as by a random id, is no
 The script tells of each of its own fills once a task has reached the cache. 100,000 fills took 2.4 s there, and 1.0 s in a task (one run,
 on a busy machine). Each call that fills a property now has residue in its ticket. `vars` of an object with an unfilled property waits for
 the calls that have it.
+
+200 tasks of 50 ms that each fill a property, on 4 slots, as a share of ideal speed: 0.3.2 and then this, three times in turn. The machine
+was busy, and the new figures include all other changes since 0.3.2.
+
+| Tasks | 0.3.2 | Now |
+| --- | --- | --- |
+| Independent, with a global's property | 91, 93, 87 | 85, 82, 78 |
+| Eight chains, with a result's property too | 80, 87, 80 | 74, 76, 69 |

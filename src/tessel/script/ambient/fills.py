@@ -69,4 +69,6 @@ class Fills:
 
     def _forget(self, cache: str, arguments: str = "") -> None:
         self._printers.pop(cache, None)
-        (self._entries[cache] if arguments else self._entries).pop(arguments or cache, None)
+        (self._entries[cache] if arguments else self._entries).pop(
+            self._own(arguments) or cache, None
+        )

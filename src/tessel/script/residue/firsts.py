@@ -40,6 +40,10 @@ class Firsts:
                 self._made = self._living(self._made)
                 self._sweep_at = _FIRST_SWEEP + 2 * len(self._made)
 
+    def replace(self, variable: Variable, made: Made) -> None:
+        with self._lock:
+            self._made[variable] = made
+
     def end(self, ticket: int, variable: Variable) -> None:
         """From this call on, the object itself says whether the property is filled."""
         with self._lock:

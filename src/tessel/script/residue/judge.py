@@ -10,14 +10,16 @@ from tessel.client.link import JobStopped, Link
 from tessel.protocol.script import Distrust, Report, Suspect
 from tessel.script.residue import habits
 from tessel.script.residue.environment import Environment, is_stale
+from tessel.script.residue.firsts import Firsts
 from tessel.script.residue.habits import Habits, Meeting
 from tessel.script.residue.objects import Named, Names
 from tessel.script.residue.recency import Recency
 from tessel.script.residue.starts import Starts
 from tessel.usercode.sites import Site, Sites
-from tessel.values import residue
+from tessel.values import properties, residue
+from tessel.values.entries import Entry
 from tessel.values.report import read_report
-from tessel.values.residue import FRESH, Left, Lookups, Start, State, Touches, Value, Variable
+from tessel.values.residue import FRESH, Left, Lookups, Made, Start, State, Touches, Value, Variable
 
 _NOTE = "residue."
 #: A line runs in order once it has needed this many primings, each after only a few calls.
@@ -107,6 +109,9 @@ class Judge:
         #: The script's own fills of caches that drop entries, with that ticket and the holder.
         #: None stands for its `cache_clear`.
         self.filled: deque[tuple[int, str, Lookups | None]] = deque()
+        self.firsts = Firsts(objects.without_the_dead)
+        self._fillers: dict[str, set[int]] = defaultdict(set)  # Sites, by a property's holder.
+        self._doubted: tuple[int, dict[Variable, Made]] = 0, {}  # A ticket, and what it made.
         self._recency: dict[str, Recency] = defaultdict(Recency)  # By holder.
         self.unread: set[Variable] = set()  #: Trials have shown calls to overwrite these unread.
         self._samples: State = {}  # The last known value of each variable.
@@ -179,6 +184,10 @@ class Judge:
     def _take(self, report: Report, left: Left, size: int) -> None:
         names, site = self.objects.names_in(report.ticket), self._sites.by_number[report.site]
         left.start.state, left.changes = map(names.for_script, (left.start.state, left.changes))
+        left.made = names.for_script(left.made)
+        for variable, made in left.made.items():
+            made.names = [*map(names.own, made.names)]
+            self._fillers[variable.holder].add(report.site)
         self.catch_up(report.ticket)
         for holder, lookups in left.lookups.items():
             lookups.names = [*map(names.own, lookups.names)]
@@ -200,7 +209,8 @@ class Judge:
                 raise self.refusal([site], holder)
         trial, self._trial = self._trial, None
         if trial is None or trial.first.report.ticket != report.ticket:
-            self._review(line, run)
+            if not self._lacks_first(line, run):
+                self._review(line, run)
         elif trial.second is None:
             self._compare(line, trial, run)
         else:
@@ -246,6 +256,9 @@ class Judge:
 
     def catch_up(self, ticket: int) -> None:
         """All calls before this one have retired."""
+        self.firsts.catch_up(ticket)
+        if ended := self.firsts.take_ended():
+            self.state = {v: value for v, value in self.state.items() if v not in ended}
         while self.overridden and self.overridden[0][0] <= ticket:
             is_set = self.overridden.popleft()[1]
             self.state = {v: value for v, value in self.state.items() if not is_set(v)}
@@ -271,7 +284,8 @@ class Judge:
     def refusal(self, sites: list[Site], what: object, user: str = "") -> JobStopped:
         """Return an error that stops the job, whose next run then needs no state from workers."""
         holder = what.holder if isinstance(what, Variable) else str(what)
-        writers = [self._sites.by_number[number] for number in self.writers.get(holder, ())]
+        numbers = *self.writers.get(holder, ()), *self._fillers.get(holder, ())
+        writers = [self._sites.by_number[number] for number in numbers]
         for key in {home_note(site) for site in (*sites, *writers)}:
             self._link.note(key, holder.encode())
         user = user or f"the task {sites[0].name}, called at {sites[0].file}:{sites[0].line},"
@@ -464,8 +478,50 @@ class Judge:
         self.starts.run_again(run.report, Start(state, _MOST_BYTES))
         self.starts.take_back_later(site, in_order=is_ordered)
 
+    def _lacks_first(self, line: _Line, run: _Run) -> bool:
+        """Have a call run again unless its properties began as the ones that are kept."""
+        given = (v for v in run.start if v.holder.startswith(properties.HOLDER))
+        for variable in (*given, *self.firsts.given.intersection(run.left.made)):
+            own, true = (Entry.result_in(e.get(variable, FRESH)) for e in (run.start, self.state))
+            if own != true and (own or variable in run.left.made):
+                self._give_firsts(line, run)
+                return True
+        return False
+
+    def _agrees_with_firsts(self, line: _Line, run: _Run) -> bool:
+        """If a call has filled a property otherwise than the first did, it runs again."""
+        firsts, (ticket, last) = self.firsts, self._doubted
+        for variable, made in run.left.made.items():
+            if Entry.is_made_elsewhere(run.start.get(variable, FRESH)):  # It has deleted that.
+                firsts.replace(variable, made)
+            if (first := firsts.other_than(variable, made)) is None:
+                continue
+            if first.piece and (value := self.state.get(variable, FRESH)).pieces is not None:
+                self.state[variable] = Entry.with_result(value, first.piece)
+                firsts.given.add(variable)
+                self._give_firsts(line, run)
+            elif ticket != run.report.ticket or variable not in last:
+                self._doubted = run.report.ticket, run.left.made
+                self.starts.run_again(run.report, Start(self._sample(run.start), _MOST_BYTES))
+            elif last[variable].is_like(made):
+                raise self.refusal([self._sites.by_number[run.report.site]], variable)
+            else:
+                firsts.noisy.add(variable.holder)
+        for variable, made in () if self.starts.takes_back else run.left.made.items():
+            firsts.note(variable, made)
+        return not self.starts.takes_back
+
+    def _give_firsts(self, line: _Line, run: _Run) -> None:
+        state = self._sample(self._truth(run))
+        if line.is_primed and line.since_priming < _SAMPLE_CALLS:
+            self.starts.run_again(run.report, Start(state, _MOST_BYTES))
+        else:
+            self._prime(line, run, state)
+
     def _retire(self, line: _Line, run: _Run, outcomes: dict[Variable, Value | None]) -> None:
         """`outcomes` are of the variables that the call did not find as they are line by line."""
+        if run.left.made and not self._agrees_with_firsts(line, run):
+            return
         changes, count = {v: run.end.get(v, FRESH) for v in run.left.changes}, self.changes
         changes |= {
             v: habits.unknown(self.state.get(v, FRESH)) if value is None else value
