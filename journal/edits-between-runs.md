@@ -70,3 +70,13 @@ Git's index is known by name: `git status` rewrites it, and no general rule tell
 
 On a busy machine, an analysis of two members on an embedded cluster took 2.1, 3.8 and 1.6 s. With `--keep`, in turn with those, it took
 0.6, 1.9 and 1.1 s. Each start pays 4 to 5 ms for the digest of its variables. The cost for each task, one more test of a flag, was not measured.
+
+## A thousand new seeds
+
+Seeds 10000 to 10999, at `8174c228` on a busy machine: 994 right, 5 refused and **1 wrong**.
+
+- The wrong one, 10320, had another member finish twice between three stops, with an edit. Only the stopped member's newest work was handed to a
+  new job. Its older work lay in a run with the other member's variables, so it returned as any leftover does, and nothing undid it. Runs are now
+  held back by whose work they hold. The seed is in CI.
+- Three refusals were of one kind: the run had removed a hard link of its own, an analysis failed and was taken back, and the link's image was then missing.
+- One was a queried database, and one took a part with a random name for a stranger's.

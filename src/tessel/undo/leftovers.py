@@ -54,13 +54,13 @@ def can_rewrite(rewrite: Rewrite) -> bool:
 
 
 def settle(
-    index: Index, notify: Notify, *, may_return: bool = True, others: Collection[str] = ()
+    index: Index, notify: Notify, *, may_return: bool = True, others: Collection[int] = ()
 ) -> None:
-    """`others` are the variables of runs whose files return in another way; see `members`."""
+    """`others` are the numbers of runs whose files return in another way; see `members`."""
     saver, returned = Saver(index.id), list[str]()
     for run, plan in undone_plans(index):
         is_edited = may_return and looks.is_edited_since(run) and not run.entry.is_withdrawn
-        is_edited &= run.entry.variables not in others
+        is_edited &= run.entry.number not in others
         _Settling(index, plan, standing_after(run), saver, returned, is_edited=is_edited).settle()
         if plan.kept:
             _save_originals(run, saver, plan.kept)

@@ -43,9 +43,12 @@ def others_paths(run: LoggedRun, seal: seals.Seal, variables: str, choice: Choic
     return set[str]().union(*owners.values())
 
 
-def take_out(index: Index) -> tuple[list[Work], set[str]]:
-    """Move other members' leftovers out of a finished job's store. Return their variables too."""
-    last, saver = index.logged()[-1], Saver(index.id)
+def take_out(index: Index) -> tuple[list[Work], set[int]]:
+    """Move other members' leftovers out of a finished job's store.
+
+    Return too the runs that hold older work of theirs. If that returned, nothing would undo it.
+    """
+    last, saver, outdated = index.logged()[-1], Saver(index.id), set[int]()
     found, judged, others = dict[str, Work](), {last.entry.variables}, set[str]()
     for run, plan in leftovers.undone_plans(index):
         owners = files.load(f"{run.folder}/{OWNERS}")
@@ -55,6 +58,8 @@ def take_out(index: Index) -> tuple[list[Work], set[str]]:
         redone = footprint.redone() | footprint.perhaps_redone()
         tables = set(seal.own_rows if seal else ())  # Members may share those.
         for variables, noted in (owners or {run.entry.variables: footprint.undone}).items():
+            if variables in others:
+                outdated.add(run.entry.number)
             paths = footprint.undone.keys() & map(run.relocate, noted) if owners else set(noted)
             # After an edit, updates would return in any case, and so be applied twice.
             has_updates = any(files.exists(path) or path in tables for path in paths - redone)
@@ -70,7 +75,8 @@ def take_out(index: Index) -> tuple[list[Work], set[str]]:
                         found.setdefault(path, Work(variables, path, ""))
             judged.update([variables] * bool(paths))
     saver.report(lambda text: None)
-    return list(found.values()), others
+    outdated.update(each.number for each in index.runs if each.variables in others)
+    return list(found.values()), outdated
 
 
 def _save(run: LoggedRun, plan: Plan, path: str, leftover: str, saver: Saver) -> str | None:

@@ -298,7 +298,7 @@ class Run:
             self._index.is_finished = self._is_over = True
             self._index.save()
             observer.finish()
-            others = set[str]()
+            others = set[int]()
             if may_return:
                 self.others_work, others = members.take_out(self._index)
             leftovers.settle(self._index, self._notify, may_return=may_return, others=others)

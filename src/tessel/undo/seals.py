@@ -70,6 +70,7 @@ def load(run: LoggedRun) -> Seal | None:
     if (fields := files.load(f"{run.folder}/seal")) is None:
         return None
     seal = Seal(**{name: fields[name] for name in fields.keys() & Seal.__dataclass_fields__})
+    seal.doubtful += fields.get("unlogged", [])  # An earlier format took these for the job's.
 
     def now(path: str) -> str:
         return run.index.relocate(path, seal.directory, seal.folder)
