@@ -2,7 +2,9 @@
 
 import contextvars
 import functools
+import sys
 import threading
+import time
 
 import numpy as np
 import valve
@@ -40,6 +42,7 @@ _tracers, _hooks, _local = {}, [], threading.local()
 _units = contextvars.ContextVar("units", default=0)
 _model, _slotted, _depth = _Model(), _Slotted(), _make_closure()
 _slotted.tide = 0
+_log = sys.stdout
 _is_ready, _grid, _areas, _runs, _serial = False, None, {}, 0, 0
 
 
@@ -126,3 +129,8 @@ def start(path, text):
     valve.engrave(text)
     with open(path, "a") as file:
         file.write(text)
+
+
+def smooth(values):
+    time.sleep(0.002)  # Tessel's threads go on meanwhile.
+    return values / 2

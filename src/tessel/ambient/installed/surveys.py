@@ -67,7 +67,8 @@ class Survey:
         }
         roots = [packages.names_of(sys.modules[name]) for name in reversed(self._modules.values())]
         self.objects, self._holders = _survey.reach(
-            [*roots, *self._context.values(), *more], _fences(len(sys.modules))
+            [*roots, *self._context.values(), *more],
+            _fences(len(sys.modules)) + _own_classes(len(sys.modules)),
         )
 
     def changes(self) -> Changes:
@@ -146,6 +147,18 @@ def _fences(module_count: int) -> list[Any]:
     """Return what a walk must not enter, lest it go through the whole process."""
     modules = [*sys.modules.values()]
     return [sys.modules, *modules, *map(packages.names_of, modules)]
+
+
+@functools.lru_cache(maxsize=1)
+def _own_classes(module_count: int) -> list[Any]:
+    """A library that holds `sys.stdout` leads to the session, which Tessel's threads change."""
+    return [
+        each
+        for name, module in [*sys.modules.items()]
+        if name.startswith("tessel.") and "._" not in name  # Compiled ones wrap a library's code.
+        for each in [*vars(module).values()]
+        if issubclass(type(each), type) and each.__module__ == name and not issubclass(each, dict)
+    ]
 
 
 def reachable(roots: list[Any], more_fences: Iterable[Any] = ()) -> list[Any]:

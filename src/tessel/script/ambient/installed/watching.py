@@ -246,8 +246,9 @@ class Watch:
     def _is_setting(self, value: Any) -> bool:
         if type(value) is int and abs(value) >= _LOWEST_ADDRESS:  # It may be a handle.
             return bool(SEEDS.search(_name(self._call)))
-        is_librarys = self._survey and any(each is value for each in self._survey.objects)
-        return is_plain(value) or bool(is_librarys) or type(value).__module__.startswith("numpy")
+        if is_plain(value) or type(value).__module__.startswith("numpy"):
+            return True
+        return self._survey is not None and any(each is value for each in self._survey.objects)
 
     def _make_step(self, changes: Changes, is_sure: bool, gives_little: bool) -> Step | None:
         call, effects = self._call, self.effects
