@@ -228,3 +228,11 @@ class Survey:
 
     def __reduce__(self):
         return Survey, ()
+
+
+class Station:
+    def __init__(self, meter):
+        self.meter = meter
+
+    def __getstate__(self):
+        return dict(vars(self))

@@ -1,5 +1,6 @@
 """Calls that run in the script, since a worker's copy of a library would not do for them."""
 
+import contextlib
 import functools
 import itertools
 import sys
@@ -9,8 +10,8 @@ from typing import Any
 
 from tessel.ambient import patches, state
 from tessel.ambient.installed import outside, packages, places, settings, steps, surveys, wholeness
-from tessel.script.ambient.installed import draws, history, subclasses
-from tessel.script.ambient.installed.objects import Doubt, Trial, doubt_about
+from tessel.script.ambient.installed import draws, history, lending, subclasses
+from tessel.script.ambient.installed.objects import Doubt, Lent, Trial, doubt_about
 from tessel.script.submit import Submit, Submitted
 from tessel.script.tasks import Task
 from tessel.usercode.sites import Site
@@ -35,6 +36,7 @@ class Homes:
         self._packing: tuple[Site, Any, Any] | None = None  # A call's site and arguments.
         self._met: set[int] = set()  # Sites.
         self._news = 0
+        self._may_lend = True  # Until the call's objects have been seen not to.
         hooks.inspect_object = self._inspect
 
     def send(
@@ -70,7 +72,7 @@ class Homes:
             blocks = _enter_decorators(caller)
         self._packing = site, args, kwargs
         try:
-            return submit(args, kwargs)
+            return self._submit(submit, args, kwargs)
         except Doubt as doubt:
             carried = _carried(_program_of(task), site.function, (args, kwargs))
             return functools.partial(self._settle, site, carried, str(doubt), doubt.trial)
@@ -78,6 +80,13 @@ class Homes:
             self._packing = None
             while blocks:
                 history.leave(blocks.pop())
+
+    def _submit(self, submit: Submit, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Submitted:
+        self._may_lend = True
+        with contextlib.suppress(Lent):
+            return submit(args, kwargs)
+        self._may_lend = lending.any_lends((args, kwargs))
+        return submit(args, kwargs)
 
     def _inspect(self, encoder: Encoder, value: Any) -> tuple[Any, Any] | None:
         if not wholeness.is_foreign(type(value)):
@@ -92,8 +101,11 @@ class Homes:
                 )
             is_argument = len(encoder.parts) == 1 and _is_among(value, [*args, *kwargs.values()])
             has_passed = functools.partial(self._has_passed, site)
-            if doubt := doubt_about(value, len(encoder.parts) == 1, is_argument, has_passed):
-                raise doubt
+            if doubt := doubt_about(value, encoder, is_argument, self._may_lend, has_passed):
+                try:
+                    raise doubt
+                finally:
+                    del doubt  # Or a cycle would keep the plan, and so the parts.
         return (wholeness.repair, repairs) if repairs else None
 
     def _has_passed(self, site: Site, trial: Trial) -> bool:

@@ -6,8 +6,10 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient.installed import packages, surveys, wholeness
+from tessel.script.ambient.installed import lending
 from tessel.usercode.gating import loader, sources
-from tessel.values import codec, compare, finalizers, reducers, tensors, wrapped
+from tessel.values import codec, compare, finalizers, tensors, wrapped
+from tessel.values.encoder import Encoder
 from tessel.values.errors import CannotTravel
 
 #: It gets all that a call carries, before that runs in the script. What it returns says, given the
@@ -23,14 +25,25 @@ class Doubt(Exception):
         self.trial = trial
 
 
+class Lent(Doubt):
+    """Something else holds a compiled part. That may be the packing itself; see `lending`."""
+
+
 def doubt_about(
-    value: Any, is_written: bool, is_whole_argument: bool, has_passed: Callable[[Trial], bool]
+    value: Any,
+    encoder: Encoder,
+    is_whole_argument: bool,
+    may_lend: bool,
+    has_passed: Callable[[Trial], bool],
 ) -> Doubt | None:
-    name = type(value).__name__
+    name, is_written = type(value).__name__, len(encoder.parts) == 1
     if tensors.is_tensor(value):
         return _doubt_about_tensor(value, is_written, has_passed)
-    if is_written and _cannot_be_filled(value, is_whole_argument):
-        return Doubt(f"they write a {name}, which a sync cannot fill in place. {_RETURN_IT}")
+    unfilled = f"they write a {name}, which a sync cannot fill in place. {_RETURN_IT}"
+    if is_written and _cannot_be_filled(value, encoder, is_whole_argument):
+        return Doubt(unfilled)
+    if is_written and may_lend and lending.may_lend(value):
+        return Lent(unfilled)
     home = None if is_written else packages.held_objects().get(id(value))
     if home and not has_passed(_try_reading) and any(value is each for each in _imported_objects()):
         reason = f"they change {home}. To run them in parallel, make such an object in the task"
@@ -41,24 +54,25 @@ def doubt_about(
 _RETURN_IT = "To run them in parallel, have each return a new one"
 
 
-def _cannot_be_filled(value: Any, is_whole_argument: bool) -> bool:
+def _cannot_be_filled(value: Any, encoder: Encoder, is_whole_argument: bool) -> bool:
     """A part can be replaced, unless it has memory that something else may view."""
     if wrapped.is_column(value):
         return True
     if not wholeness.is_opaque(type(value)):
-        return not reducers.is_transparent(type(value)) and _lends_a_part(value)
+        return False
     try:
-        return is_whole_argument or not memoryview(value).readonly
+        return is_whole_argument or not (memoryview(value).readonly or _is_raw(value, encoder))
     except (TypeError, ValueError, BufferError):
         return False
 
 
-def _lends_a_part(value: Any) -> bool:
-    """Say whether something else holds a compiled part, which a sync would replace."""
-    parts = [
-        each for each in reducers.attributes(value).values() if wholeness.is_opaque(type(each))
-    ]
-    return any(count > 3 for count in map(sys.getrefcount, parts))  # The value, the list, the call.
+def _is_raw(value: Any, encoder: Encoder) -> bool:
+    """Say whether it is only the bytes from which a pickle makes a compiled object anew."""
+    if hasattr(type(value), "__setitem__"):
+        return False
+    unmade = (each for each in reversed(encoder.objects) if encoder.numbers.get(id(each), 0) < 0)
+    whole = type(next(unmade, None))
+    return wholeness.is_opaque(whole) and not hasattr(whole, "__setitem__")
 
 
 def _may_change(item: Any) -> bool:
