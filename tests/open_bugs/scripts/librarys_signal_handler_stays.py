@@ -1,0 +1,31 @@
+#: Wrong answers
+#: A signal handler of an installed library's own, which a routine in the script sets on the side, does not run in
+#: tasks. Set it in the task.
+#: Shows: another stdout: exit status 0
+"""A made-up library turns a signal into an exception."""
+
+import sys
+import tempfile
+from pathlib import Path
+
+from tessel import task, untracked
+
+folder = Path(untracked(tempfile.mkdtemp(dir=".."))).resolve() / "site-packages"
+folder.mkdir()
+(folder / "glacier.py").write_text("""
+import signal
+def _stop(*_):
+    raise InterruptedError
+def start(x):
+    signal.signal(signal.SIGURG, _stop)
+    return x
+def flow():
+    try:
+        signal.raise_signal(signal.SIGURG)
+    except InterruptedError:
+        return "stopped"
+""")
+sys.path.append(str(folder))
+import glacier  # noqa: E402
+
+print(glacier.start(2.0), task(lambda: glacier.flow())())
