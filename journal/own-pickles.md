@@ -24,6 +24,7 @@ of 100 trees took 111 ms with a copy of each, and 37 ms so (one run each, on a b
 
 Refusing every loss in a result was tried. A table from `pyarrow.parquet.read_table` has another `nbytes` than its copy, so a common
 script was refused. Now a loss is let pass only if the library's `==` sees none and the user's code does not name it.
+The class of such a copy gets a descriptor for what was lost, which refuses a read by a computed name too.
 
 **NaNs.** `numpy.nan` and `math.nan` travel by name in every job, where a search of the text chose before. A list that holds one is
 encoded item by item.

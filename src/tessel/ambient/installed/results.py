@@ -2,11 +2,17 @@
 
 import linecache
 import re
+import sys
+import weakref
+from inspect import getattr_static
 from typing import Any
 
 from tessel.ambient.installed import wholeness
-from tessel.values.errors import CannotTravel
+from tessel.cpython import native
+from tessel.values.errors import CannotTravel, misuse
 from tessel.values.modules import is_user_file
+
+_lacking: dict[int, tuple[object, list[str]]] = {}  # By a copy's id: a weak reference, and readers.
 
 
 def inspect(encoder: Any, value: Any) -> tuple[Any, Any] | None:
@@ -22,11 +28,49 @@ def inspect(encoder: Any, value: Any) -> tuple[Any, Any] | None:
     for name in lost:
         if not is_equal or name == "__len__" or _is_used(name):
             raise CannotTravel(f"it is a {type(value).__name__}, whose pickle loses its `{name}`")
+    if lost and type(value).__weakrefoffset__:
+        return _mark, (repairs, lost)
     return (wholeness.repair, repairs) if repairs else None
 
 
+def _mark(copy: Any, notes: tuple[list[wholeness.Repair], list[str]]) -> Any:
+    repairs, lost = notes
+    copy, forget = wholeness.repair(copy, repairs), _lacking.pop
+    key, cls = id(copy), type(copy)
+    _lacking[key] = weakref.ref(copy, lambda _: forget(key, None)), lost
+    for name in lost:
+        member = getattr_static(cls, name, None)
+        if hasattr(member, "__get__") and type(member) is not _Watch:
+            native.set_on_class(cls, name, _Watch(name, member))
+    return copy
+
+
+class _Watch:
+    """Stands in a class for a property or method, and refuses it for a copy that has lost it."""
+
+    def __init__(self, name: str, member: Any) -> None:
+        self._name, self._member = name, member
+
+    def __get__(self, instance: Any, owner: type) -> Any:
+        if self._name in _lacking.get(id(instance), (None, ()))[1] and not wholeness.is_reading():
+            reader = sys._getframe(1)  # Tessel's code reads for the user's, as through a future.
+            is_ours = str(reader.f_globals.get("__name__")).startswith("tessel.")
+            if is_ours or is_user_file(reader.f_code.co_filename):
+                raise misuse(
+                    f"this is a {owner.__name__} from a task, and its pickle loses its"
+                    f" `{self._name}`. Have the task return that too"
+                )
+        return self._member.__get__(instance, owner)
+
+    def __set__(self, instance: Any, value: Any) -> None:
+        self._member.__set__(instance, value)
+
+
 def _is_used(name: str) -> bool:
-    """Say whether the user's code has a reader's name, or that of another one of its subject."""
+    """Say whether the user's code has a reader's name, or that of another one of its subject.
+
+    No watch sees it asked of a part of the copy.
+    """
     subject = re.match(r"(?:(?:get|is|has)_|Get|Is|Has)?([A-Za-z][a-z]*?)s?(?![a-z])", name)
     word = re.compile(rf"\.({name}\b|(get|set|has|is)_?{subject[1] if subject else name})", re.I)
     files = (file for file in [*linecache.cache] if is_user_file(file))

@@ -72,6 +72,10 @@ def passes_for_equal(value: Any) -> bool:
     return False
 
 
+def is_reading() -> bool:
+    return _is_reading
+
+
 @contextlib.contextmanager
 def _reading() -> Iterator[None]:
     global _is_reading
