@@ -28,7 +28,7 @@ from tessel.script.ending import committing, is_cut_short, is_own_error, is_succ
 from tessel.script.failures import Failures
 from tessel.script.printing.output import Output
 from tessel.script.printing.progress import Progress
-from tessel.script.start import exits, half_written
+from tessel.script.start import exits, half_written, interrupts
 from tessel.usercode.gating import gate, loader
 from tessel.usercode.sites import Sites
 from tessel.values.errors import TaskMisuse
@@ -120,6 +120,7 @@ class Session(engine.Engine):
         self._waiter: Waiter | None = None
         self._built.set()
         exits.watch(self)
+        interrupts.watch()
         os.register_at_fork(before=self._before_fork, after_in_child=self._leave_to_parent)
 
     def _leave_untouched(self) -> None:

@@ -30,7 +30,6 @@ def last_step():
         raise RuntimeError("stop here")
     while glob.glob(f"{CONTROL}/signal*"):
         os.makedirs(f"{CONTROL}/reached", exist_ok=True)
-        os.makedirs(f"{CONTROL}/waiting", exist_ok=True)
         time.sleep(0.05)
 @tessel.task
 def score(m):

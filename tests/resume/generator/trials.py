@@ -90,14 +90,6 @@ class Trial:
                     os.killpg(running.pid, signal.SIGINT if stop.how == "interrupt" else 9)
                     break
                 time.sleep(0.0003)
-            is_resent = False  # Python drops an interrupt in a hook of `fork`, and says so.
-            while stop.how == "interrupt" and running.process.poll() is None:
-                assert time.monotonic() < deadline, f"It outlived {stop}: {running}"
-                has_run_on = (self.control / "waiting").exists() and not is_resent
-                if has_run_on and "Exception ignored" in running.stderr:
-                    os.killpg(running.pid, signal.SIGINT)
-                    is_resent = True
-                time.sleep(0.01)
             status = running.wait()
             has_stopped = (self.control / "reached").exists() or "stop here" in running.stderr
             if not has_stopped and status != -signal.SIGKILL:

@@ -1,9 +1,7 @@
 """A `sys.stdout` that is not descriptor 1, while tasks may still print to it."""
 
-import os
-import signal
 import sys
-import threading
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
 from tessel.client.link import JobStopped
@@ -12,8 +10,6 @@ from tessel.script.printing.streams import USES
 
 if TYPE_CHECKING:
     from tessel.script.printing.output import Output
-
-_INTERRUPT_AGAIN_SECONDS = 0.05
 
 
 class Redirect:
@@ -40,10 +36,5 @@ class Redirect:
     def __del__(self) -> None:
         if hooks.unwatched.depth or isinstance(sys.exception(), KeyboardInterrupt):
             return
-        try:
+        with suppress(JobStopped):  # The next call or sync says so.
             self._output.drain()
-        except JobStopped:
-            pass  # The next call or sync says so.
-        except KeyboardInterrupt:
-            # A finalizer cannot raise, so Ctrl-C has to come again once this one has returned.
-            threading.Timer(_INTERRUPT_AGAIN_SECONDS, os.kill, (os.getpid(), signal.SIGINT)).start()
