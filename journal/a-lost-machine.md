@@ -23,13 +23,17 @@ is measured, with a file in its store, and no longer given 2 s.
 This costs a question where there was none: a C stream, a mapping or a static program writes with no call that takes a lease. If one
 is writing as the run and its watcher die together, the resume needs `--undo`.
 
-## What no rule can tell: `edit_as_machine_is_lost`
+## What no rule can tell
 
 Take two histories. In one, the job writes `2` to its new file. In the other it writes `1`, and someone else replaces that by `2`. The
 machine is lost before any of its memory has reached the disk, apart from the file. The disks are the same, so a resume must treat
 them alike. To ask in both is to ask after every lost machine, about every file that the job wrote, and the user knows no more than
 Tessel does. Only a synced record after each write could part them, and a loss between the write and its record brings the pair back.
 So the resume undoes, saves what was there, and says that it could not tell.
+
+That proves a limit only for a change after the last beat. A model-run review made one 6 s after the job's last write and 6 s before
+the loss, and it too was undone with no question. After a kill of the script alone the resume asked, so the machine knew, in its table.
+So `edit_before_machine_is_lost` is an open bug. To fix it, the watcher would ask `observer.changed_by_others` at each beat, and sync the answer with it.
 
 ## `killed_in_last_instant`
 

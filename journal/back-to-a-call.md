@@ -30,7 +30,9 @@ blocks are around each call, and a clean-up's changes stay only for the calls th
 undone with the rest and made again, so it no longer keeps the rows before it. Any other change that stays keeps what it rests on, with the notice.
 
 A block's end is seen only when it changes a file or a call is made outside it. So if one turn's `finally` changes nothing and the
-next one's does, that change stays for both turns' calls.
+next one's does, that change stays for both turns' calls. Nothing says so, which makes it an open bug, `later_turns_cleanup_stays`.
+A hook at each clean-up's start would fix it. `early_open_file_keeps_later_rows` is silent too: a file that was opened before the
+import is named only if the log has a change of it. Naming each that is still open for writing would do.
 
 ## A second link
 

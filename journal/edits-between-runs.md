@@ -50,10 +50,16 @@ would stop every edit that renames an output, and it would come after the work. 
 Between the two, `undo/stand_ins.py` still goes by appearances. Names that differ in a scrambled token, or that differ much and hold the
 same bytes, stand in for each other. That is a guess, and it errs both ways: a file named by a hash of its parameters is saved where it
 should return, and a short random token can pass for a word. It only chooses between two places, both named, and loses nothing.
+The proof does not cover it, so `hashed_name_does_not_return` is an open bug. Returning every such file would keep the promise, and
+widen the limit above to random names. Noting whether a name's token came from `getrandom` would tell most of the two kinds apart.
 
 **`bare_copy_starts_new_job`.** A job stops with `state.txt` at 105. `cp w/* copy` and `printf 105 > copy/state.txt` leave the same
 folder, and the second must start a job. A marker file would not be copied either. Comparing new folders with all stopped jobs by
 their bytes alone refused unrelated folders in the tests. So a copy is known only beside its source, or with its times.
+
+That holds for `cp w/*`, and not for `cp -r`, `rsync` or `tar`, which take a hidden file along. So `copied_folder_starts_new_job` is an
+open bug. A marker that the seal puts in the job's folder, and that the next run removes before its first line, would fix it, and
+no script would list it. A run that has no seal needs the marker from its start, hidden from its listings.
 
 ## Wrong guesses
 

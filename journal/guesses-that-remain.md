@@ -11,7 +11,7 @@ Each module that reads a task's text was given a script that misleads it; see `t
 | `returned_arguments` | Silent if `+=` gave an equal new array, and otherwise refused | The worker tells of such a result, and it is refused. |
 | `declared/fields`, `passed_on` | Refused, or an undeclared file | The same. |
 | `returned_paths`, `applying` | A wait | The same. |
-| `master/variables` | Silent | A limit; see below. |
+| `master/variables` | Silent | Still silent; see below. |
 
 ## `Write`
 
@@ -31,3 +31,10 @@ Take two jobs that are resumed in a new allocation, so that `JOB_NAME` differs. 
 The first must run again. The second must not, since done tasks are skipped. A shell copies its whole environment as it starts, and looks names up in
 that copy, so the two make the same library and system calls, and differ only in bytes that may come from anywhere. Running again to compare, or
 refusing, would hit every task of every resumed batch job. Waiting changes nothing. The list of such variables is in `docs/jobs.md`.
+
+A model-run review found that this is no proof, so `program_reads_ignored_variable` is an open bug:
+
+- It covers only shells and interpreters. A compiled program calls `getenv`, which the library that it loads could note.
+- A job's name and size, such as `JOB_NAME`, `NSLOTS` and `NCPUS`, stay the same when a batch script is submitted again. Counting them
+  for calls that ran a program would cost only the resumes in which they differ.
+- Nothing is said. For the rest, a resume that skips a program's call could name the ignored variables that differ.

@@ -10,6 +10,9 @@ The first design had the view tell the node before a task's first outside effect
 task waits for the master. Judging by the second attempt needs no wait. It names a queued unit's line needlessly, and misses a second
 attempt that finds its work done, which is harmless. A task that was running when the *script* was killed is not named.
 
+Another processor is no such limit, since its node can be refused, as one with other packages is. It only gets a warning:
+`other_processor_not_refused`. The refusal needs a way to allow the difference, for sites whose login nodes differ from the rest.
+
 ## A call that runs in the script
 
 A task that opens a shared log with mode `"w"` runs its first call in the script, and so again on a resume. The design gave such a call a

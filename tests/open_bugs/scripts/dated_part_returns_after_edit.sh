@@ -1,7 +1,6 @@
 #: Proven limits
 #: After an edit, a stopped run's file returns beside the new run's if their names differ as members' do, as by a time
-#: or a process's id. That can double a data set. One whose name only looks random, as a hash does, is saved
-#: elsewhere. The run names the file in both cases.
+#: or a process's id. That can double a data set. The run names the file.
 #: Shows: (?s)FAULT: 2 parts.*is back in place
 # See journal/edits-between-runs.md for the script that does the same, and wants both files.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

@@ -1,6 +1,6 @@
 #: Proven limits
-#: What a task does to a server or an untracked path happens again if its worker dies. The run names the line.
-#: Make the effect one that can be repeated.
+#: What a task does to a server or an untracked path happens again if its worker dies. The run names the line, unless
+#: the script was killed too. Make the effect one that can be repeated.
 #: Shows: FAULT: 2 rows
 # A task adds a row somewhere out of Tessel's sight, as on a database server. Its worker is then killed. Right: one
 # row.

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: A resume keeps a program's result though the program read a variable that [describes the login or allocation](jobs.md#the-environment-on-a-resume),
 #: and that has changed. Read it from `os.environ` in your code.
 #: Shows: FAULT: printed warm

@@ -1,9 +1,9 @@
-#: Proven limits
-#: Someone else changes one of a running job's files, and the job's machine is then lost. The resume takes that change for
-#: the job's, so it undoes it without asking, and saves the file. It says that it could not tell.
+#: Wrong answers
+#: Someone else changes one of a running job's files, and the job's machine is lost, however much later. The resume
+#: undoes that change without asking, and saves the file. It says that it could not tell. Stop a job before you edit.
 #: Shows: FAULT: exit 0, table is 1
-# The job writes a file, and another process replaces its text. The machine is lost before the job can look again, and
-# the resume is on another. Right: it asks.
+# The job writes a file, and another process replaces its text. The machine is lost after the watcher's next beat, and
+# the resume is on another. Right: it asks, as it does if only the script is killed.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w; cd w
 cat > s.py <<P
