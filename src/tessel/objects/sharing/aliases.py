@@ -14,6 +14,8 @@ import contextlib
 import functools
 import gc
 import math
+import mmap
+import operator
 import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
@@ -41,6 +43,7 @@ from tessel.objects.sharing.copies import (
 )
 from tessel.objects.sharing.defaults import Defaults
 from tessel.objects.sharing.kept import TICK, Keeper, Kept
+from tessel.objects.sharing.originals import Form
 from tessel.objects.sharing.suspects import NO_GROUPS, Groups, Suspects
 from tessel.script.printing.output import Output
 from tessel.usercode.sites import Sites, has_finalizer
@@ -90,6 +93,22 @@ def _carried(encoder: Encoder) -> Iterable[tuple[int, Any]]:
     return objects.items()
 
 
+def _in_common_memory(form: Form, copy: np.ndarray) -> np.ndarray:
+    """Only the pages that views lie in take room."""
+    assert form.view
+    original, (outer_shape, outer_strides, offset, shape, strides, _) = form.original, form.view
+    first = next(each for each in original.views.values() if each.view)
+    if min(outer_strides, default=0) <= 0 or form.layout != first.layout:
+        return copy
+    memory = original.memory() if original.memory else None
+    if memory is None:
+        size = sum(map(operator.mul, outer_shape, outer_strides))
+        original.memory = weakref.ref(memory := mmap.mmap(-1, size, mmap.MAP_PRIVATE))
+    view = np.ndarray(shape, copy.dtype, memory, offset, strides)
+    view[...], view.flags.writeable = copy, copy.flags.writeable
+    return view
+
+
 class Aliases:
     def __init__(
         self, link: Link, sites: Sites, objects: Objects, output: Output, lock: Any
@@ -103,6 +122,7 @@ class Aliases:
         #: By site, for calls in a loop: the numbers of a call's objects, and what `_lend` gave.
         self._last_lent: dict[int, tuple[dict[int, int], dict[int, int], set[Kept]] | None] = {}
         self._ticket = 0  # Of the last call.
+        self._last_calls: dict[int, int] = {}  # Tickets, by site.
         self._last_given: tuple[list[int], dict[int, int]] = [], _NO_TOKENS
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
         self.read: set[int] = set()
@@ -190,7 +210,7 @@ class Aliases:
             suspects.note_call(groups, lent, ticket, first, writes)
         carried = writes if is_flat(writes) else [one if type(one) is int else 0 for one in writes]
         self._newest.append((CALL, ticket, site, inputs, carried, first, tokens))
-        self._last_given = inputs, tokens
+        self._last_given, self._last_calls[site] = (inputs, tokens), ticket
         if written and tokens:
             self._hand_over(ticket, inputs, writes, encoder, tokens)
         if len(self._newest) > _LONG_LOG:
@@ -469,7 +489,24 @@ class Aliases:
         for tag, token, window in heirs:
             if (kept := self._keeper.by_token.get(token)) is not None and tag not in found:
                 found[tag] = functools.partial(self._stand_in, kept, window, used, tag)
-        return found
+        return found | self._common_memory(version, found.keys())
+
+    def _common_memory(self, version: int, healed: Set[int]) -> codec.StandIns:
+        """Return ways to have overlapping views meet, though the script lacks their array."""
+        with self._copies.lock:
+            views = [each for each in self._copies.views(version) if each[0] not in healed]
+        if not views:
+            return {}
+        sites = self._sites.by_number
+        tasks = {sites[copy.cause.site].name for _, copy, _ in views}
+        calls = (last for site, last in [*self._last_calls.items()] if sites[site].name in tasks)
+        self._catch_up(last := max(self._last_synced, *calls))
+        with self._copies.lock:
+            return {
+                tag: functools.partial(_in_common_memory, form)
+                for tag, _, form in views
+                if form.original.memory or form.meets_another_view(last)
+            }
 
     def _stand_in(self, kept: Kept, window: View, used: list[int], tag: int, copy: Any) -> Any:
         own = kept.instance

@@ -127,6 +127,12 @@ class Copies:
                 if form.view is not None:
                     yield from ((tag, heir, form.view) for heir in form.original.whole.heirs)
 
+    def views(self, version: int) -> list[tuple[int, Copy, Form]]:
+        """Return those that are sound, and lie at a known place in one array, with their tags."""
+        places = ((tag, _current(place)) for tag, place in self._places(version).items())
+        found = ((tag, *place[0]) for tag, place in places if len(place) == 1)
+        return [(tag, copy, form) for tag, copy, form in found if form.view and not form.changer]
+
     def sources(self, version: int, last: int) -> set[int]:
         """Return the versions, made up to ticket `last`, that this one's copies came from."""
         originals = {form.original for place in self._places(version).values() for _, form in place}

@@ -6,7 +6,8 @@ it stale in every other copy.
 """
 
 import itertools
-from collections.abc import Iterator, Set
+import mmap
+from collections.abc import Callable, Iterator, Set
 from typing import NamedTuple
 
 from tessel.values.report import View
@@ -26,11 +27,13 @@ Fault = tuple[Cause, ...]  #: The calls behind a stale copy.
 class Original:
     """One object, or array's memory, of the line-by-line run."""
 
-    __slots__ = ("cause", "home", "neighbours", "views", "whole")
+    __slots__ = ("cause", "home", "memory", "neighbours", "views", "whole")
 
     def __init__(self, cause: Cause) -> None:
         self.cause, self.whole = cause, Form(self, None)
         self.home = Copy(cause)  #: The one that the first copy was made from.
+        #: Returns the memory in which the script has views of it, if it has lost the array.
+        self.memory: Callable[[], mmap.mmap | None] | None = None
         self.views: dict[View, Form] = {}
         self.neighbours: tuple[Original, ...] = ()  #: Other views of the script's that overlap it.
 
@@ -55,6 +58,7 @@ class Copy:
 
 
 _MAX_HEIRS = 8
+_MAX_COMPARED = 16  # Or the rows of one array would take quadratic time.
 _NO_COPIES: Set[Copy] = frozenset()
 
 
@@ -123,6 +127,12 @@ class Form:
         if self.memory is None or other.memory is None or self.layout != other.layout:
             return True
         return may_overlap(self.memory, other.memory)
+
+    def meets_another_view(self, last: int) -> bool:
+        """Say whether one that overlaps it is in a version made up to this ticket."""
+        others = (each for each in self.original.views.values() if each is not self and each.view)
+        held = (each for each in others if any(h.ticket <= last for h in each.holders.values()))
+        return any(map(self.may_overlap, itertools.islice(held, _MAX_COMPARED)))
 
     def seen_through(self, view: View) -> "Form":
         if view is None:
