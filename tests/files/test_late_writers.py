@@ -1,8 +1,11 @@
 """An output that a program of the task's is still writing is not taken."""
 
+import re
+
 import pytest
 
 from tests.promises.snippets import run
+from tests.support.scripts import write_files
 
 
 def test_a_writer_in_a_session_of_its_own_is_awaited(cluster, tmp_path):
@@ -232,7 +235,8 @@ def test_a_dataset_that_a_library_still_holds_is_closed(cluster, tmp_path, modul
     [
         "threading.Thread(target=lambda: [open(gate), open('late', 'w')], daemon=True).start()",
         "subprocess.Popen(f'read word < {gate}; echo > late', shell=True, stdin=-1)",
-        "subprocess.Popen(f'exec > late; read word < {gate}; echo; cat', shell=True, stdin=-1)",
+        "os.system('echo old > late'), subprocess.Popen("
+        "f'exec 1<> late; read word < {gate}; echo rewritten; cat', shell=True, stdin=-1)",
     ],
     ids=["thread", "helper", "open-file"],
 )
@@ -252,3 +256,111 @@ def test_a_write_that_no_task_can_take_stops_the_job(cluster, tmp_path, start):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.status and "late was written after that task" in outcome.stderr, str(outcome)
+    assert re.search(r"model \(.*script.py:\d+\) left", outcome.stderr)
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["exec > log; echo 1; WAIT; echo 2", "echo 1 >> log; WAIT; echo 2 >> log"],
+    ids=["held", "reopened"],
+)
+def test_a_helper_adds_to_its_log_after_its_task(cluster, tmp_path, command):
+    body = f"""
+        import subprocess
+
+        @task
+        def model(gate):
+            command = {command!r}.replace("WAIT", f"cat {{gate}}")
+            subprocess.Popen(command + "; cat", shell=True, stdin=-1)
+
+        os.mkfifo(gate := tessel.untracked(os.path.abspath("../gate")))
+        tessel.sync(model(gate))
+        open(gate, "w").close()
+        while os.path.getsize("log") < 4:
+            time.sleep(0.01)
+        tessel.map(abs, range(20))
+    """
+    outcome = run(cluster.runner, tmp_path / "work", body)
+    assert (outcome.status, outcome.files["log"][1]) == (0, b"1\n2\n"), str(outcome)
+
+
+SERVER = """
+import subprocess
+server = None
+def ask(text):
+    global server
+    command = "exec 2>> log; while read text; do echo $text; echo $text >&2; done"
+    server = server or subprocess.Popen(command, shell=True, stdin=-1, stdout=-1, bufsize=0)
+    server.stdin.write(b"%d\\n" % text)
+    return int(server.stdout.readline())
+"""
+
+
+def test_a_server_in_each_worker_keeps_a_log(cluster, tmp_path):
+    write_files(tmp_path, {"site-packages/service.py": SERVER})
+    body = """
+        sys.path.append(os.path.abspath("site-packages"))
+
+        @task
+        def member(m):
+            import service
+            return service.ask(m)
+
+        print(sum([member(m) for m in range(20)]))
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "190\n" and outcome.report["executed"] == 20, str(outcome)
+    assert list(map(int, outcome.files["log"][1].split())) == list(range(20))
+
+
+@pytest.mark.parametrize("mode", "aw")
+def test_a_timers_write_is_not_lost_with_a_call_that_runs_again(cluster, tmp_path, mode):
+    body = f"""
+        import threading
+
+        def save(asked, saved):
+            asked.wait(600)
+            with open("notes", {mode!r}) as file:
+                file.write("late")
+            saved.set()
+
+        @task
+        def start():
+            events = threading.Event(), threading.Event()
+            threading.Thread(target=save, args=events, name="saver", daemon=True).start()
+
+        @task(timeout=60)  # It gets a unit of its own.
+        def member(marks):
+            for each in threading.enumerate():
+                if each.name == "saver":
+                    (events := each._args)[0].set(), events[1].wait(), each.join()
+                    os.mkdir(f"{{marks}}/saved")
+            while len(os.listdir(marks)) < 2:
+                time.sleep(0.01)
+            return os.path.exists("input")
+
+        os.mkdir(marks := tessel.untracked(os.path.abspath("marks")))
+        tessel.sync(start())
+        found = [member(marks) for _ in range(8)]
+        os.mkdir("input"), os.mkdir(f"{{marks}}/changed")
+        print(any(found))
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    if mode == "a":
+        assert (outcome.stdout, outcome.files["notes"][1]) == ("False\n", b"late"), str(outcome)
+    else:
+        assert outcome.status and "saver running, which wrote notes" in outcome.stderr, str(outcome)
+
+
+def test_a_program_that_computes_for_ever_is_let_off(cluster, tmp_path):
+    body = """
+        import subprocess
+
+        @task
+        def model():
+            return subprocess.Popen(["sh", "-c", "while :; do :; done"]).pid
+
+        os.kill(tessel.sync(model()), 9)
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 0 and "has left sh running" in outcome.stderr, str(outcome)

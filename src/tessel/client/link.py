@@ -30,7 +30,7 @@ from tessel.client.drops import Drops, take_all
 from tessel.client.lookahead import Lookahead
 from tessel.launch.masters import Master
 from tessel.protocol import script as wire
-from tessel.protocol.files import Lend, Loan, Reclaim, Small, Stage, Staged
+from tessel.protocol.files import LateWrite, Lend, Loan, Reclaim, Small, Stage, Staged
 from tessel.protocol.framing import Channel, Message
 from tessel.protocol.insight import Doing, Observe, Snapshot
 from tessel.protocol.job_names import Wanted
@@ -114,9 +114,10 @@ class Link(Batch):
         self._on_progress, self._before_blocking = on_progress, before_blocking
         self._before_waiting, self._layers_of = before_waiting, layers_of
         self.is_reusable = keep > 0
-        #: These three are called on a background thread.
+        #: These four are called on a background thread.
         self.on_snapshot: Callable[[Snapshot], None] = lambda snapshot: None
         self.on_recorded: Callable[[int], None] = lambda length: None  #: Of the ledger.
+        self.on_late_write: Callable[[LateWrite], None] = lambda write: None
         self.on_notice: Callable[[str], None] = print_notice
         #: Called on the thread that is about to wait, with whether that is for the window.
         self.on_wait: Callable[[bool], None] = lambda for_window: None
@@ -248,13 +249,13 @@ class Link(Batch):
             if not plain:
                 self._send(wire.Release(request))
 
-    def wait(self, ticket: int | None = None) -> None:
+    def wait(self, ticket: int | None = None, unless: Callable[[], bool] = bool) -> None:
         """Wait until every task up to `ticket`, or every task so far, has settled."""
         last = self.next_ticket - 1 if ticket is None else ticket
         if last >= self.settled:
             self.flush()
             self._before_waiting(last, False)
-        self.wait_until(lambda: self.settled > last)
+        self.wait_until(lambda: self.settled > last or unless())
 
     def wait_until(self, condition: Callable[[], bool]) -> None:
         """Wait for something that changes only as tasks settle."""
@@ -481,6 +482,8 @@ class Link(Batch):
                 self.staged[version] = message
             case Small(versions):
                 self.small |= dict.fromkeys(versions)
+            case LateWrite():
+                self.on_late_write(message)
             case Snapshot():
                 self.on_snapshot(message)
             case Find(request, path):

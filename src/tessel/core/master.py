@@ -38,6 +38,7 @@ from tessel.core.undeclared.retiring import Retiring
 from tessel.core.underway import Underway
 from tessel.core.writers import Writers
 from tessel.protocol import nodes, script
+from tessel.protocol.files import LateWrite
 from tessel.protocol.framing import Address
 from tessel.protocol.heads import JobRecord
 from tessel.protocol.offers import Lapsed
@@ -265,8 +266,9 @@ class Master:
                 self.roster.on_usage(host, message, self.now)
                 if host.low_on_space and not was_low:
                     self.writers.spare(host)
-            case nodes.LateWrite(reason):
-                raise Halt(reason)
+            case LateWrite():
+                message.call = self.graph.describe(self.graph.versions.producer[message.starter])
+                self.outbox.tell(message)
             case nodes.Unfit(reason):
                 self.roster.on_unfit(host, reason, self.now)
         self.commits.review_packs()

@@ -12,6 +12,7 @@
 #include <sys/mman.h>
 
 enum { BUCKETS = 1 << 16, TABLE_BYTES = 1 << 27, SIGNALS_KEPT = 1 << 16 };
+enum { TIMED = 128, BY_TIMED = 'T' }; /* A count and an event; see `tessel.worker.late_writes`. */
 
 typedef struct {
     uint32_t next, bytes, flags, mode;
@@ -30,6 +31,8 @@ typedef struct {
     uint32_t is_in_turn; /* See `locks.c`. */
     uint32_t usual;      /* The permissions of a new file, by the script's umask. */
     int32_t wants;       /* See `stand_ins.c`. */
+    uint32_t polls;      /* Repeated listings, and looks at what is missing. */
+    pid_t timed[TIMED];  /* Helpers' threads that a timer may wake, up to the first 0. */
     uint32_t denials;    /* See `locks.c`. */
     uint32_t home;       /* The worker's; see `home`. */
     uint32_t outings;    /* Whether the unit has connected, or changed an untracked path. */
@@ -110,6 +113,14 @@ void each_flagged(void (*visit)(const char *name, unsigned flags, void *context)
 static int64_t nanoseconds(struct timespec time) { return time.tv_sec * 1000000000 + time.tv_nsec; }
 
 /* The first status that is `found` stays. */
+static bool is_timed(void) {
+    pid_t own = subject ?: KERNEL(gettid), parent = KERNEL(getppid);
+    for (int at = 0; at < TIMED && table->timed[at]; at++)
+        if (table->timed[at] == own || table->timed[at] == parent)
+            return true;
+    return false;
+}
+
 void add_flags(const char *name, unsigned flags, const struct stat *found) {
     Entry *entry = find_or_add(name);
     if (!entry)
@@ -124,6 +135,10 @@ void add_flags(const char *name, unsigned flags, const struct stat *found) {
         entry->ctime_ns = nanoseconds(found->st_ctim);
         entry->inode = found->st_ino;
     }
+    if (before & flags & (entry->mode ? LISTED : LOOKED | READ))
+        table->polls++;
+    if (flags & WRITTEN && *table->timed && is_timed())
+        count_event(BY_TIMED, name);
     bool is_news = flags & (APPENDED | STOOD_IN | REOPENED) || (flags & USES && !(before & DECLARED));
     SET(table->state, is_news ? TOUCHED | NOTED : TOUCHED);
 }

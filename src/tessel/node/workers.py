@@ -28,8 +28,9 @@ from tessel.node.stderr import StderrPipe
 from tessel.node.stillness import Stillness
 from tessel.node.stopwatch import Sampler, Stopwatch, is_stopped, turns
 from tessel.protocol import template
+from tessel.protocol.files import LateWrite
 from tessel.protocol.framing import Message
-from tessel.protocol.nodes import Cause, LateWrite, Returned, Unfit
+from tessel.protocol.nodes import Cause, Returned, Unfit
 from tessel.protocol.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Work
 from tessel.store.parts import remove_files
 from tessel.system import gauge

@@ -32,6 +32,7 @@ from tessel.paths.twins import Twins
 from tessel.paths.undeclared.checks import Written
 from tessel.paths.undeclared.gifts import Gifts
 from tessel.paths.undeclared.hints import Hints
+from tessel.paths.undeclared.late import LateWrites
 from tessel.paths.undeclared.looks import Looks
 from tessel.paths.undeclared.past import Past
 from tessel.paths.undeclared.retirer import Retirer
@@ -113,7 +114,8 @@ class Files:
         self._twins = twins = Twins(link, table, disk, past)
         writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites, twins)
         gifts = Gifts(link, past, sites)
-        self.retirer = Retirer(link, disk, past, written, hints, gifts, writes, settle)
+        late = LateWrites(link, disk, table, past, looks)
+        self.retirer = Retirer(link, disk, past, written, hints, gifts, writes, late, settle)
         self._scratch = scratch = Scratch(link, table, disk)
         self._describer = describer = Describer(
             link, table, names, snapshots, scratch, disk, publisher, history, looks, resolve

@@ -3,6 +3,8 @@
 Paths are bytes, since a file's name need not be UTF-8.
 """
 
+from enum import IntEnum
+
 from tessel.protocol.framing import Message, Record
 
 #: A version of a path is staged if it is at least this large. Others travel in batches.
@@ -32,6 +34,25 @@ class Small(Message):
     """These are done, and too small to be staged one by one. The script may fetch them."""
 
     versions: list[int]
+
+
+class Late(IntEnum):
+    ADDED = 0  #: A helper has added to a log.
+    TIMED = 1  #: One with a timer has written the file during the call. Any data were added.
+    SIGNAL = 2  #: The running call has made the file, and is polling.
+    LOST = 3  #: A helper has written it, and no call can take that.
+
+
+class LateWrite(Message):
+    """From a worker to the script, about a write that a call's ticket may not bring."""
+
+    how: Late
+    ticket: int  #: Of the worker's latest call.
+    path: bytes
+    data: bytes
+    helper: str
+    starter: int  #: The ticket of the call that left that running,
+    call: str = ""  #: which the master describes.
 
 
 class Loan(Record):

@@ -4,7 +4,7 @@ from enum import Enum
 
 import msgspec
 
-from tessel.protocol.files import Loan
+from tessel.protocol.files import LateWrite, Loan
 from tessel.protocol.framing import Address, Message, Record
 from tessel.protocol.offers import Adopt, Decline, Lapsed, Offer
 from tessel.protocol.peeks import Find, Layer, Tail
@@ -291,12 +291,6 @@ class NoRoom(Message):
 
 class Unfit(Message):
     """The node cannot run this job's tasks. It can still hold its data."""
-
-    reason: str
-
-
-class LateWrite(Message):
-    """From a worker: the job must stop, though no running task is at fault."""
 
     reason: str
 

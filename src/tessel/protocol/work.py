@@ -41,6 +41,7 @@ TIMES, TIMES_FOUND = b"\0<times %d%s>", re.compile(rb"\0<times (\d+)((?: \d+:\w*
 TIMES_MARK = TIMES[:8]
 #: Before an untracked path, this asks for the opposite: to follow a folder that is in TMPDIR.
 WATCHED = b"+"
+HAS_THREADS = b"!"  #: In place of such a path: the script has started a thread of its own.
 
 
 class Setup(Record):

@@ -179,6 +179,9 @@ class Uses:
         self._contents.append(content)
         return self.writes[-1]
 
+    def remove(self, index: int) -> None:
+        del self.writes[index], self._contents[index]
+
     def content(self, index: int) -> Tree:
         return Tree(self._contents[index])
 

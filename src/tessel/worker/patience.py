@@ -8,7 +8,7 @@ from tessel.worker.processes import seconds_used
 
 #: For a helper, which may never come to rest.
 GRACE_SECONDS = 5.0
-_IDLE_SECONDS = 30.0
+IDLE_SECONDS = 30.0
 _WORK_SECONDS = 1.5  # Of a core, in that time. What only polls uses less.
 
 
@@ -35,9 +35,9 @@ class Patience:
         used = sum(map(seconds_used, pids))
         if self._used is None or abs(used - self._used) > _WORK_SECONDS:
             self._used, self._renewed = used, self._checked
-        if self._checked - self._renewed > (GRACE_SECONDS if is_brief else _IDLE_SECONDS):
+        if self._checked - self._renewed > (GRACE_SECONDS if is_brief else IDLE_SECONDS):
             return False
-        if self.waited > 2 * _IDLE_SECONDS and not self._has_told:
+        if self.waited > 2 * IDLE_SECONDS and not self._has_told:
             self._has_told = True
             print(f"tessel: task {self._task} waits for {name}, which it started", file=sys.stderr)
         return True

@@ -18,8 +18,8 @@ from typing import Any
 import msgspec
 
 from tessel.intercept.preload import LIBRARY
+from tessel.protocol.files import LateWrite
 from tessel.protocol.framing import Channel, Message
-from tessel.protocol.nodes import LateWrite
 from tessel.protocol.work import (
     Body,
     Corrupt,
@@ -72,7 +72,7 @@ class Worker:
         for event in _SENDING:
             _audit.want(event)
         self._outbox = str(outbox)
-        LATE_WRITES.refuse = self._refuse
+        LATE_WRITES.send = self._send
         self._lock = threading.Lock()
         self._watched: _Unit | None = None
         self._busy = threading.Event()
@@ -94,9 +94,9 @@ class Worker:
                 with self._lock:
                     self._channel.send(*[Spent()] * (is_spent or is_doubtful), news)
 
-    def _refuse(self, reason: str) -> None:
+    def _send(self, write: LateWrite) -> None:
         with self._lock:
-            self._channel.send(LateWrite(reason))
+            self._channel.send(write)
 
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)
@@ -114,7 +114,10 @@ class Worker:
             with self._lock:
                 if not unit.cut:
                     unit.current = index
-                return unit.current == index
+                if unit.current != index:
+                    return False
+            LATE_WRITES.begin_call(body.calls[index].ticket)
+            return True
 
         inputs = Inputs(body, work.extents)
         try:

@@ -1,9 +1,9 @@
 """Programs and threads that a task starts and does not wait for, as with `gzip out &`.
 
 What they write after the task's end would be lost, or pass for the next task's. So the task's end
-waits, and it is an error if one neither ends nor works. A *helper* may stay, once it is at rest: a
-daemon thread, a server, or a process that the worker still talks to, such as a pool's, unless it is
-a program that has a declared output open for writing. `late_writes` watches those.
+waits, but only for a while if one has none of the task's files. A *helper* may stay, once it is at
+rest: a daemon thread, a server, or a process that the worker still talks to, such as a pool's,
+unless it is a program that is writing a declared output. `late_writes` watches all that stay.
 """
 
 import os
@@ -21,7 +21,7 @@ from tessel.values import errors
 from tessel.worker.files.read_once import READ_ONCE
 from tessel.worker.files.view import View
 from tessel.worker.late_writes import LATE_WRITES
-from tessel.worker.patience import GRACE_SECONDS, Patience
+from tessel.worker.patience import GRACE_SECONDS, IDLE_SECONDS, Patience
 from tessel.worker.processes import (
     children_of,
     descriptors_of,
@@ -48,6 +48,7 @@ class Stragglers:
         self._helpers: set[int] = set()
         self._restless: set[int] = set()  # Those of them that never come to rest.
         self._lasting: WeakSet[Any] = WeakSet()  # Threads and processes, likewise.
+        self._endless: set[str] = set()  # Programs that have been waited for in vain.
         self._faults = 0  # Of the children that have ended, so it grows with each.
 
     def await_programs(self, task: str) -> None:
@@ -62,24 +63,29 @@ class Stragglers:
             if not (pids := [*late, *active]):
                 if (late, helpers) == self._find():  # One may have ended, and left another.
                     break
-            elif not patience.lasts(pids, name_of(pids[0]), is_brief=not late):
-                break
+            else:
+                is_lasting = late and all(self._may_stay(pid, patience.waited) for pid in late)
+                if is_lasting or not patience.lasts(pids, name_of(pids[0]), is_brief=not late):
+                    break
             patience.pause()
         self._restless = (self._restless & helpers).union(late, active)
         self._helpers |= late
+        self._endless.update(map(name_of, late))
         for pid in late:
-            path = next(self._written_by(pid), None)
-            if not path and _has_socket(pid) and is_at_rest(pid):
-                helpers.add(pid)  # It is another helper's.
-                continue
-            errors.misuse(
-                f"the task ended while {name_of(pid)}, which it started, was still"
-                f" {f'writing {path}' if path else 'running'}. Wait for that program in the task,"
-                " stop it there, or start it in the script"
-            )
-        for pid in helpers:
+            if path := next(filter(self._is_declared_output, self._written_by(pid)), None):
+                errors.misuse(
+                    f"the task ended while {name_of(pid)}, which it started, was still writing"
+                    f" {path}. Wait for that program in the task, or stop it there"
+                )
+            elif not (_has_socket(pid) and is_at_rest(pid)):  # That is another helper's.
+                print(
+                    f"tessel: task {task} has left {name_of(pid)} running. What that writes after"
+                    " the job is lost, so wait for it in the task if you need its files",
+                    file=sys.stderr,
+                )
+        for pid in helpers | late:
             READ_ONCE.has_helpers |= name_of(pid) != _TRACER
-            LATE_WRITES.watch(self._view, task, name_of(pid), pid)
+            LATE_WRITES.watch(self._view, name_of(pid), pid, is_program=True)
 
     def await_joined(self, task: str) -> bool:
         """Wait for the threads and processes that Python's exit would. Return whether for any."""
@@ -94,7 +100,8 @@ class Stragglers:
             while (active := self._active_daemons()) and patience.waited < GRACE_SECONDS:
                 patience.pause()
             for each in late + self._daemons():
-                LATE_WRITES.watch(self._view, task, each.name)
+                pid = getattr(each, "pid", 0)
+                LATE_WRITES.watch(self._view, each.name, pid or each.native_id, is_program=pid > 0)
             self._lasting.update(late + active)
             for each in late:
                 pid = getattr(each, "pid", os.getpid())
@@ -106,6 +113,11 @@ class Stragglers:
                         " process in the task"
                     )
         return True
+
+    def _may_stay(self, pid: int, waited: float) -> bool:
+        if waited < GRACE_SECONDS or any(self._written_by(pid)) or self._works_on_output(pid):
+            return False
+        return waited > IDLE_SECONDS or name_of(pid) in self._endless
 
     def _daemons(self) -> list[threading.Thread]:
         threads = (each for each in threading.enumerate() if each.daemon and each.name != "tessel")

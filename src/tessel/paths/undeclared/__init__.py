@@ -9,6 +9,7 @@ checks      whether a task found that
 keepers     whether a library may have kept another content
 gifts       what a task that did not is given, when it runs again
 writes      from retired tasks to the disk
+late        writes that come outside any ticket: helpers', and running tasks' signals
 looks       the script's own uses of files, which may have come too early
 open_files  those that the script holds open
 live_databases  SQLite databases among those

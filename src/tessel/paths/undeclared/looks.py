@@ -29,6 +29,8 @@ from tessel.paths.undeclared.checks import Written
 from tessel.paths.undeclared.hints import Hints
 from tessel.paths.undeclared.open_files import OpenFiles
 from tessel.paths.undeclared.past import Past
+from tessel.protocol.script import Untrack
+from tessel.protocol.work import HAS_THREADS
 from tessel.trees import sights, tree
 from tessel.trees.sights import SMALL_FILE_BYTES
 from tessel.trees.wildcards import matching, pattern_at
@@ -116,7 +118,13 @@ class Looks:
         self._last: dict[tuple[object, ...], str] = {}  # By line, its last path.
         self._needless = 0, -1  # The tickets between which a look last waited in vain.
         self._began = WeakKeyDictionary[threading.Thread, int]()  # The next ticket, at its start.
+        self._has_threads = False  # Of the user's.
+        self._sought: set[str] = set()  # By threads, while tasks were unsettled.
+        self.signals: set[str] = set()  #: The running task's files that threads have been shown.
         self._sweep_at, self._started_ns = _FIRST_SWEEP, time.time_ns()
+        self._process = os.getpid()
+        for thread in threading.enumerate():
+            self._tell_of(thread)
 
     def before(self, how: How, path: str, *, may_wait: bool = True) -> bool:
         """The script is about to use a path on disk. Return whether the line will wait again."""
@@ -140,6 +148,9 @@ class Looks:
             if until == link.next_ticket and self._came(how, path, look, since):
                 self._lines[line] = _Line.WAITS  # The look that waited for it will not next time.
             return self._lines[line] is _Line.WAITS
+        is_threads = not (_is_main() or look.is_relayed)
+        if is_threads and len(self._sought) < _MAX_LOOKS:
+            self._sought.add(path)
         if line not in self._lines and self._hints.is_in_loop(look.code, look.number):
             self._lines[line] = _Line.EARLY
         is_first = line not in self._lines
@@ -157,11 +168,17 @@ class Looks:
             link.wait(follows - 1)
         elif (is_wise or (may_wait and is_at_stake)) and _may_wait():
             since = link.settled
-            link.wait()
+            link.wait(unless=lambda: is_threads and bool(self.signals))
             if self._came(how, path, look, since):
                 self._lines[line] = _Line.WAITS
             elif is_wise:
                 self._lines[line], self._needless = _Line.GOES_ON, (since, link.next_ticket)
+        if (
+            is_threads
+            and how not in _CHANGING
+            and any(path in _and_folder(s) for s in [*self.signals])
+        ):
+            return False
         look.ticket = link.next_ticket
         if link.settled < look.ticket and how is not How.AWAIT:
             self._note(how, path, look, follows)
@@ -169,6 +186,16 @@ class Looks:
             if how is How.WRITE and may_wait and sights.status_of(folder) is None:
                 self._note(How.TEST, folder, look)  # It will fail for want of that.
         return self._lines.get(line) is _Line.WAITS
+
+    def is_sought(self, path: str) -> bool:
+        """Whether a thread of the script has looked for a file."""
+        return not self._sought.isdisjoint(_and_folder(path))
+
+    def let_through(self, path: str) -> None:
+        """A running task has made that file. Line by line too, the earlier looks missed it."""
+        self.signals.add(path)
+        for how, looks in self._looks.items():
+            looks.pop(os.path.dirname(path) if how is How.LIST else path, None)
 
     def before_move(self, source: str, target: str) -> None:
         """The script is about to rename a folder, whose own paths have been told of."""
@@ -192,6 +219,13 @@ class Looks:
     def _before_thread(self, event: tuple[Any, ...]) -> None:
         if isinstance(thread := getattr(event[0], "__self__", None), threading.Thread):
             self._began[thread] = self._link.next_ticket
+            self._tell_of(thread)
+
+    def _tell_of(self, thread: threading.Thread) -> None:
+        is_users = thread is not threading.main_thread() and not thread.name.startswith("tessel")
+        if is_users and not self._has_threads and os.getpid() == self._process:
+            self._has_threads = True
+            self._link.tell(Untrack(HAS_THREADS))
 
     def _follows(self, how: How, path: str, look: Look) -> int:
         """Return the first call that may be waiting for a change. It runs beside the thread."""
@@ -351,6 +385,10 @@ class Looks:
         for path in [path for path, look in looks.copy().items() if look.ticket <= settled]:
             looks.pop(path, None)
         self._sweep_at = _FIRST_SWEEP + 3 * max(map(len, self._looks.values())) // 2
+
+
+def _and_folder(path: str) -> tuple[str, str]:
+    return path, os.path.dirname(path)
 
 
 def _is_small_file(status: os.stat_result) -> bool:

@@ -22,9 +22,11 @@ from tessel.paths.undeclared.checks import Checker, Settled, Stale, Written
 from tessel.paths.undeclared.gifts import Gifts
 from tessel.paths.undeclared.hints import Hints
 from tessel.paths.undeclared.keepers import Keepers, keeping_of
+from tessel.paths.undeclared.late import LateWrites
 from tessel.paths.undeclared.old_folders import OldFolders
 from tessel.paths.undeclared.past import Past
 from tessel.paths.undeclared.writes import Writes
+from tessel.protocol.files import LateWrite
 from tessel.protocol.script import MAX_USES_BYTES, Distrust, Report, Retired, Untrack
 from tessel.protocol.tags import WROTE, tag_of
 from tessel.values import untracked
@@ -50,6 +52,7 @@ class Retirer:
         hints: Hints,
         gifts: Gifts,
         writes: Writes,
+        late: LateWrites,
         settle: Callable[[int, list[Report]], None],
     ) -> None:
         """`settle` takes the fields of a `Progress`."""
@@ -71,6 +74,7 @@ class Retirer:
         self.judge: Judge  #: Of what tasks leave in their process. It comes with the first call.
         self.is_void: Callable[[int], bool] = lambda _: False  #: See `Failures.is_void`.
         self.defaults: Defaults  #: Likewise, of the keys that their look-ups add.
+        self._late, link.on_late_write = late, self._on_late_write
         untracked.listeners.append(self._untrack)
         for path in untracked.paths:
             self._untrack(path)
@@ -79,14 +83,12 @@ class Retirer:
         """Take a `Progress`, unless it can settle at once."""
         with self._changed:
             self._reported = settled
-            if not self._is_busy and not any(report.uses or report.crash for report in reports):
+            is_busy = self._is_busy or self._late.arrived or self._late.waiting
+            if not is_busy and not any(report.uses or report.crash for report in reports):
                 self._failures += (report.ticket for report in reports if report.failed)
                 return False
             self._queue += map(Settled, reports)
-            self._is_busy = True
-            if self._thread.ident is None:
-                self._thread.start()
-            self._changed.notify()
+            self._wake()
             return True
 
     def caught(self, ticket: int) -> None:
@@ -121,6 +123,17 @@ class Retirer:
         if self._thread.ident is not None:
             with self._disk.lock:  # A batch that is being written ends first.
                 pass
+
+    def _on_late_write(self, write: LateWrite) -> None:
+        with self._changed:
+            self._late.arrived.append(write)
+            self._wake()
+
+    def _wake(self) -> None:
+        self._is_busy = True
+        if self._thread.ident is None:
+            self._thread.start()
+        self._changed.notify()
 
     def _untrack(self, path: str) -> None:
         if os.getpid() == self._process:
@@ -184,20 +197,24 @@ class Retirer:
         with self._disk.lock:
             if self._is_closed:
                 return
+            self._late.sort()
             count, stale = self._check(batch)
             self._writes.make(batch[:count])
+            with self._changed:
+                rest = self._queue[count] if count < len(self._queue) else None
+                settled = rest.report.ticket if rest else self._reported
+            self._late.make(batch[:count], settled)
         reports = [task.report for task in batch[:count]]
         with self._changed:
             for _ in reports:
                 self._queue.popleft()
             self._failures += (report.ticket for report in reports if report.failed)
-            settled = self._queue[0].report.ticket if self._queue else self._reported
         self._gifts.forget_before(settled)
         self._settle(settled, reports)
         with self._changed:
             self._link.settle(settled)
             self.judge.starts.send_retired(settled)
-            self._is_busy = bool(self._queue) or self._reported > settled
+            self._is_busy = bool(self._queue or self._late.arrived) or self._reported > settled
         if stale:
             self._redo(stale)
         elif self.judge.starts.takes_back:
@@ -219,6 +236,7 @@ class Retirer:
                 return count, []
             if task.uses is None:
                 continue
+            self._late.before_check(task)
             if not checker.can_tell(task):
                 return count, []
             self._old_folders.refuse(
@@ -252,6 +270,8 @@ class Retirer:
             if task.uses.writes:
                 self._hints.saw_writer()
                 checker.add_writes(task)
+            if task.report.ticket in self._late.waiting:  # Those come before later calls' writes.
+                return count + 1, []
         return len(batch), []
 
     def _redo(self, stale: list[Stale]) -> None:
@@ -264,6 +284,7 @@ class Retirer:
         self._go_back_to(first.report.ticket)
 
     def _go_back_to(self, ticket: int) -> None:
+        self._late.before_redo(ticket)
         with self._changed:
             self._queue.clear()
             self._reported, self._is_busy = ticket, False

@@ -14,7 +14,7 @@ from tessel.worker.files.table import Table
 
 
 @dataclass
-class _Log:
+class Log:
     """An undeclared file that is still open. Later tasks' writes to it pass no hook."""
 
     path: str
@@ -28,7 +28,7 @@ class OpenFiles:
         self._table, self._places = table, places
         #: The descriptor of each output that is still open, and so may change.
         self.unfinished: dict[str, int] = {}
-        self.logs: list[_Log] = []
+        self.logs: list[Log] = []
 
     def finish(self, is_output: Callable[[str], bool], is_declared: Callable[[str], bool]) -> None:
         """Write out what Python, C and Fortran hold back."""
@@ -51,7 +51,7 @@ class OpenFiles:
         for path, _, private, *_ in changes:
             if path in self.unfinished and os.path.isfile(private):
                 os.link(private, place := next(self._places))
-                self.logs.append(_Log(path, place, self.unfinished[path], os.stat(place)))
+                self.logs.append(Log(path, place, self.unfinished[path], os.stat(place)))
         return later
 
     def forget_closed(self) -> None:
@@ -77,14 +77,14 @@ def _is_writable(descriptor: int) -> bool:
     return False
 
 
-def _is_open(log: _Log) -> bool:
+def _is_open(log: Log) -> bool:
     try:
         return os.path.samestat(os.fstat(log.descriptor), log.status)
     except OSError:
         return False
 
 
-def _change_of(log: _Log) -> Change | None:
+def _change_of(log: Log) -> Change | None:
     old, new = log.status, os.stat(log.place)
     log.status = new
     if (old.st_size, old.st_mtime_ns) == (new.st_size, new.st_mtime_ns):

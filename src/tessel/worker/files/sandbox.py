@@ -44,6 +44,7 @@ from tessel.worker.files.table import (
 )
 from tessel.worker.files.undeclared import Undeclared
 from tessel.worker.files.view import View
+from tessel.worker.late_writes import LATE_WRITES
 from tessel.worker.storage import Inputs, Outputs
 
 _NODE_ERRORS = {*DISK_ERRORS, errno.ENOMEM, errno.ENFILE}
@@ -62,6 +63,7 @@ class Sandbox:
         self.view.untrack(scratch, is_shared=False)
         self.view.pass_over(str(folder.parent))
         self._open_files = OpenFiles(self._table, self._shelf.places)
+        LATE_WRITES.logs = self._open_files.logs
         self._disk = DiskFaults(self.view.root)
         self.undeclared = Undeclared(self.view, self._shelf.places)
         self._notes: Notes = []

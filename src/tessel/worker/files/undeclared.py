@@ -27,8 +27,9 @@ from tessel.worker.files.listings import Listings
 from tessel.worker.files.read_once import READ_ONCE, orders_for, take_imports_reads
 from tessel.worker.files.retained import Retained
 from tessel.worker.files.stamps import is_own_time
-from tessel.worker.files.table import ASKED_SIZE, CONTENT, READ_BY_COMPILED, TRIED_LOCK
+from tessel.worker.files.table import ASKED_SIZE, BY_TIMED, CONTENT, READ_BY_COMPILED, TRIED_LOCK
 from tessel.worker.files.view import View
+from tessel.worker.late_writes import LATE_WRITES
 from tessel.worker.storage import Inputs
 
 # A newish file may be made again, the same, before a resume. So it is worth knowing by content.
@@ -69,7 +70,9 @@ class Undeclared:
         READ_ONCE.begin()
         self.add_reads(take_imports_reads())
         for path in body.untracked[self._untracked :]:
-            if path.startswith(work.WATCHED):
+            if path == work.HAS_THREADS:
+                LATE_WRITES.offer_signals(self._view)
+            elif path.startswith(work.WATCHED):
                 self._view.track(os.fsdecode(path.removeprefix(work.WATCHED)))
             else:
                 untracked.add_real(os.fsdecode(path))
@@ -110,11 +113,15 @@ class Undeclared:
         appended, table = set(), self._view.table
         is_appender = any(read.how & How.APPENDED for read in reads.values())
         sized = set(table.paths_with(ASKED_SIZE) if is_appender else ())
+        timed = set(table.paths_with(BY_TIMED) if table.has_timed else ())
         for change in sorted(found.changes, key=_time_of):
             if (start := _start_of_addition(change, reads.get(change.path))) is not None:
                 appended.add(change.path)
                 if not start and _starts_with_mark(change.private):
                     sized.add(change.path)
+            if change.kind is Kind.FILE:
+                is_timed = change.path in timed
+                LATE_WRITES.hand_over(change.path, change.private, start, is_timed=is_timed)
             self._add_write(uses, change, start)
         above = frozenset().union(*map(with_parents, declared))
         seen: dict[str, Read] = {}
