@@ -16,8 +16,20 @@ It only chooses between waiting and a refusal, because a thread of the worker th
 
 A first version let off any process that shared a pipe. `Popen(download, stderr=PIPE)` is at rest while it waits for the network, so only the reading end counts.
 
-**What it costs.** A look at an idle daemon thread took 60 µs, at each task's end. A thread that ticks with `sleep` holds its first task up for 5 s. A program that computes for ever holds its task for ever, with a notice; it used to be let off after 5 s.
-One that sleeps for over 30 s is refused. So is a helper that keeps a log.
+**What it costs.** A look at an idle daemon thread took 60 µs, at each task's end. A thread that ticks with `sleep` holds its first task up for 5 s. A program with none of the task's files holds it for 30 s,
+and later ones of that name for 5 s. Waiting for as long as it computes was tried, and hung scripts that had been right.
 
-**What has no one answer.** A helper that wakes by its own timer may do so during a later call, whose files its own then are, or after the job, which has ended it.
-Line by line, it races with the script in the same way.
+## Writes that no ticket brings
+
+Stopping the job at each of these refused every server that keeps a log. They now go straight to the script.
+
+| Write | What the script does | Why not in the ticket |
+| --- | --- | --- |
+| An addition to a log | Appends it once the worker's latest call has retired. | There may be no next call, and a call may be taken back. |
+| A file, during a call, by a helper whose wait has a timeout | Stops if the attempt that retires lacks it. An addition is appended instead. | The next attempt would not wake that helper. Making the file anyway would be wrong if the stale attempt had asked for it. |
+| A polling call's small new file | Puts it on disk if the call is the oldest, and a thread has looked for it. | The call is waiting for that thread. |
+
+Suspecting every helper would refuse a stale call whose Zarr store gets another name, so only those with timers count.
+
+**What is left.** A helper that something outside the job wakes during a call is taken to work for that call. So is a timer's write to a path that the call's
+last attempt writes too. A write after the job never happens, and a program that is let off gets a notice for that.

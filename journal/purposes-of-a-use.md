@@ -15,19 +15,26 @@ a library read once counted for one call, so the others kept their records after
 | **Each counts, unless it is shown to be the runtime's own** | Chosen. Python's are made at the same instruction as the `open`. Fortran's come before `main`, and reach the program only by `INQUIRE` or `FTELL`. |
 
 A task that asked is checked by size alone. The calls behind it run again side by side, on blank files of the sizes that their first attempts predict.
-A second miss puts the line in order. A chain that is built on such a call is taken back with it, so chains that share one log through `cat` are about serial.
+A second miss puts the line in order. A chain that is built on such a call is taken back with it, so chains that share one log through a static program are about serial.
+The system's `cat` is let off, and so is a position of 0 that no seek has led to. Letting off Perl's `open` was tried, and was wrong: `tell` returns what `open` saw.
 
 For `mkdir` and `stat`, the library calls back into Python, which looks at its stack. That replaces an audit hook, which slowed all code.
 A wrong guess was that a `ctypes` callback would do: it swallows an exception from a signal's handler. The library now raises that again.
 
 ## Files read once
 
-Counting all that a worker has ever read for each of its later calls is sound. But one edited input would then run most of an ensemble again.
-So a read is kept only with evidence: it is made in an import or an `lru_cache`, or a library's function on the stack has since changed a global that it names.
+| Option | Verdict |
+| --- | --- |
+| Count all that a worker has read for each later call | Sound, but one edited input runs most of an ensemble again: 23 of 40 calls. |
+| Judge by the library's globals, or by a name among its constants | Built first. It missed closures and compiled code that is passed the path, and PIL's first `open` looked like a cache. |
+| **Later calls inherit each read, until the same code is seen to read that file again** | Chosen. Where a change makes it matter and nothing has been seen, one call runs twice on a new worker. |
 
-The first version refused a rewritten Zarr store, because the thread pool's own globals change. PIL's first `open` fills its list of plug-ins, which looks like a cache.
-Weak evidence therefore only makes later calls depend on the file, and only clear evidence refuses a change. A small text file whose name is a constant of the installed
-compiled library that opens it counts as kept. One that is kept in a closure, or by compiled code that is passed its path, is still missed.
+A *reader* is a task's code with Python's stack at the read. Compiled code has no stack, so the file's name without its digits stands in, with a count of uses.
+A reader that has read all of its files again is trusted with others too. That is the one inference left.
+A cache that checks the file's time looks as if it kept the file, unless a worker has seen it reload. It is then refused in vain.
+
+The first version ran a call again if its worker had already read a later call's forwarded file. Such a call now gets a new worker first.
+A ticket carries about 30 bytes and a name for each inherited file. So a worker is replaced after 128 to 1,024 files, or 2,048 calls and more that only inherit, by how long its readers took.
 
 Templates used to import the script's libraries in the node's directory, so a `./settings` was silently not found. They now do so in the script's.
 Making every call look at those files would cost every plain task. So only each worker's first call reports them, and a difference stops the job.

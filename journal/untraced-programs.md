@@ -7,7 +7,7 @@ arguments, but one that opened a declared `namelist` by name read the script's l
 | --- | --- |
 | A mount namespace with the private files bound in | Not built. It needs a user namespace, which sites that deny `ptrace` tend to deny, and which breaks setuid runtimes. Docker's daemon would not inherit it. |
 | Start it in the private twin of its folder | Mends only relative names, and hides the folder's other files. |
-| Watch the disk's file for opens | The script opens it too, and a missing file cannot be watched. |
+| Only watch the disk's file for opens | A missing file cannot be watched. |
 | Search arguments and namelists for the name | A guess: the name may be compiled in. |
 | Refuse unless each path that differs from the disk was handed to it | Chosen. |
 
@@ -15,8 +15,7 @@ Two cases are let through, and checked after the task: an input that the disk he
 A file that the program could update is refused before it starts, or it would change the user's own copy.
 
 **What it costs.** A task that copies its input to a temporary folder and starts a container there is refused if the disk's file
-differs, though it was right. Nothing tells it from one whose namelist names the original. A program that is handed a path and also opens it by
-name still finds the disk's. Each path that a call only reads takes one more mark in the table.
+differs, though it was right. Nothing tells it from one whose namelist names the original. Each path that a call only reads takes one more mark in the table.
 
 **Found on the way.** Inside a declared folder, every argument and variable was taken for a new file and rewritten, `exec` included. So the
 one way that the manual called right did not work for a program with arguments.
@@ -33,15 +32,19 @@ cannot open the worker's table, and silently had no view: `2, 2, 2`. So a proces
 - **Undeclared reads** are not seen at all. The common way to go wrong is a namelist that the script rewrites for each member. So such a call is refused if the script has
   overwritten, before the call retired, an undeclared file that this run had written. A file that only grew is let off. A rewritten progress file is refused in vain.
 
-## The limit
+## A handed file that is also opened by name
 
-Take `container_also_opens_by_name`, and its twin, whose program opens its argument. The scripts, arguments, variables and descriptors are the same. The programs cannot be
-traced or given a namespace, so their system calls are not seen, and the other's result is not known.
+This was called a limit, since its twin, which opens only its argument, looks the same. But the disk's file can be watched.
 
-- A watch on the disk's file names no process, and the script reads that file at each call. It hears nothing from another machine, or of a name that is missing.
-- Both are right only if the disk holds each member's version for as long as its program runs, which is one call at a time. That the task has such a program
-  is known only once it runs, and the script has overwritten the file by then. So every call that reuses a name would have to wait, in every script.
-- To refuse one is to refuse both, and the twin is how containers are usually run.
+| Option | Verdict |
+| --- | --- |
+| Have the script wait before it overwrites a handed file | Right for both, but makes the usual recipe serial, and comes too late for the first calls. |
+| Refuse whenever the disk differs | Refuses the usual recipe. |
+| **Watch the disk's file with `inotify` while the program runs** | Chosen. If nothing opened it, the program did not. |
 
-The same holds for a server that a task asks, over any socket, to read a path: paramiko's upload and its remote command are the same encrypted bytes.
+An event names no process, so the call runs again, while the script leaves that path alone. It is refused at the fifth such attempt.
+The watch costs two forks, and up to 20 ms at the task's end.
+
+It hears nothing of a name that is missing, or of a `stat`: `container_misses_pending_name` is still a wrong answer.
+So is a server on another machine that a task asks, over any socket, to read a path: paramiko's upload and its remote command are the same encrypted bytes.
 Each line that runs an unfollowed program gets a notice.

@@ -81,6 +81,15 @@ SCRIPTS = {
             for year in range(40):
                 folder = step(folder, year)
     """,
+    "programs-only-add-to-one-log": """
+        @task(timeout=60)
+        def simulate(member):
+            start(member)
+            os.system(f"echo {member} | cat >> log; perl -e 'print {member}' >> log")
+            end(member)
+        for member in range(4):
+            simulate(member)
+    """,
     "chunks-of-one-zarr-store": """
         import zarr
         @task

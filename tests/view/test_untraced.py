@@ -126,6 +126,13 @@ def test_namespaces(mode, command, printed, cluster, programs, tmp_path):
     assert run(cluster, programs, tmp_path, mode, command, before).stdout.strip() == printed
 
 
+@pytest.mark.parametrize(
+    "command", ["@apptainer r < namelist", "IN=namelist @dynamic deny @static r"]
+)
+def test_handed_input_that_is_opened_by_name_is_refused(command, cluster, programs, tmp_path):
+    assert "is opened on the disk" in run(cluster, programs, tmp_path, "ReadFile", command).stderr
+
+
 def test_input_that_the_disk_holds_too_is_found(cluster, programs, tmp_path):
     outcome = run(cluster, programs, tmp_path, "ReadFile", "@apptainer r", before="")
     assert outcome.stdout == "old old old\n"

@@ -38,7 +38,7 @@ from tessel.protocol.peeks import Find, Layer, Layers
 from tessel.protocol.script import INPUT_BYTES, Region, Report, Summary
 from tessel.protocol.sizes import format_size
 from tessel.protocol.wording import as_text
-from tessel.protocol.work import Define, Kind, Part, Setup
+from tessel.protocol.work import HAS_THREADS, Define, Kind, Part, Setup
 from tessel.store import recipes
 from tessel.store.parts import Buffer, make_part, read_private
 
@@ -124,6 +124,7 @@ class Link(Batch):
         self.on_resume: Callable[[], None] = lambda: None
         #: Called by `tell_dropped`, with the versions that a batch has dropped.
         self.on_dropped: list[Callable[[list[int]], None]] = []
+        self._has_threads = False  # Of the user's.
         self.drops = Drops(lambda: self.next_ticket)
         self._untold: deque[list[int]] = deque()
         #: The script can no longer name this version or blob. Once each, never for a ticket, and
@@ -409,13 +410,20 @@ class Link(Batch):
         if not condition():
             raise self._stop_error()
 
+    def _tell_of_threads(self) -> list[wire.Untrack]:
+        """One may be waiting for a running task's file."""
+        threads = () if self._has_threads else threading.enumerate()[1:]
+        is_news = any(not thread.name.startswith("tessel") for thread in threads)
+        self._has_threads |= is_news
+        return [wire.Untrack(HAS_THREADS)] if is_news else []
+
     def _send(self, message: Message | None, *, after_batch: bool = False) -> int:
         """Return how many messages of this type went before, which is how both ends number them."""
         with self._sending:
             before = self._sent[type(message)]
             try:
                 self._sent[type(message)] = before + 1
-                messages = self._take_batch() if after_batch else []
+                messages = [*self._tell_of_threads(), *self._take_batch()] if after_batch else []
                 self._channel.send(*messages, *filter(None, [message]))
             except ConnectionError:
                 pass  # The master has gone. The next wait says why.

@@ -33,7 +33,7 @@ static bool can_be_traced(const char *path) {
     return identity[EI_CLASS] == ELFCLASS64 && !(status.st_mode & (S_ISUID | S_ISGID));
 }
 
-static int close_other(const struct dirent64 *entry, void *kept) {
+int close_other(const struct dirent64 *entry, void *kept) {
     char path[PATH_MAX];
     int descriptor = atoi(entry->d_name);
     bool is_listing = descriptor_path(descriptor, path) == 0 && !strcmp(basename(path), "fd");

@@ -151,6 +151,14 @@ static int find_ftell(struct dl_phdr_info *loaded, size_t size, void *context) {
 /* Fortran asks about its standard streams before the program begins, and keeps the answer. */
 static bool has_begun;
 
+/* It only makes sure that its output is not its input. */
+static bool is_systems_cat(void) {
+    struct stat own, cat;
+    return !strcmp(program_invocation_short_name, "cat") &&
+           !KERNEL(newfstatat, AT_FDCWD, "/proc/self/exe", &own, 0) &&
+           status_of("/bin/cat", &cat) && own.st_ino == cat.st_ino && own.st_dev == cat.st_dev;
+}
+
 static bool is_runtimes_own(const void *caller) {
     if (is_beside(PyFrame_GetLasti, caller)) {
         Instruction now = Py_IsInitialized() ? pythons_instruction() : opening;
@@ -175,7 +183,9 @@ void ask_size(int descriptor, const void *caller) {
     char path[PATH_MAX];
     int error = errno;
     const char *name = appended_name(descriptor, path);
-    if (name && !is_runtimes_own(caller))
+    if (name && is_runtimes_own(caller))
+        add_state(HAS_LET_OFF);
+    else if (name && !is_systems_cat())
         count_event(ASKED_SIZE, name);
     errno = error;
 }
@@ -211,7 +221,15 @@ ASKING_SIZE(int, fstat, (int file, struct stat *status), file,
             tell_status(KERNEL(fstat, file, status), status, CALLER))
 ASKING_SIZE(int, __fxstat, (int version, int file, struct stat *status), file,
             tell_status(KERNEL(fstat, file, status), status, CALLER))
-ASKING_SIZE(off_t, lseek, (int file, off_t at, int whence), file, KERNEL(lseek, file, at, whence))
+
+/* The position starts as 0 whatever the size, unless a runtime has gone to the end. */
+off_t lseek(int file, off_t at, int whence) {
+    off_t position = KERNEL(lseek, file, at, whence);
+    if (position || at || whence != SEEK_CUR || (has_appends() && add_state(0) & HAS_LET_OFF))
+        ask_size(file, CALLER);
+    return position;
+}
+
 ASKING_SIZE(long, ftell, (FILE * stream), stream->_fileno, NEXT(ftell)(stream))
 ASKING_SIZE(int, fgetpos, (FILE * stream, fpos_t *at), stream->_fileno, NEXT(fgetpos)(stream, at))
 ALIAS(fstat64, fstat);

@@ -4,9 +4,14 @@
  * its directory, or as an open file. Each other path at which the view differs from the disk is
  * noted for `tessel.worker.files.untraced`, which judges it after the task. The program does not
  * start if it is sure to be refused, or if it could update the user's own file.
+ *
+ * It might also open a handed file by its own name. So a *sentry* watches the disk's while it runs.
  */
 #include "view.h"
 
+#include <poll.h>
+#include <signal.h>
+#include <sys/inotify.h>
 #include <sys/mount.h>
 
 /* These have a daemon start the program, on any machine. */
@@ -14,6 +19,8 @@ static const char *const submitters[] = {"srun", "sbatch", "ssh", "rsh", "qsub",
                                          "bsub", "blaunch", "jsrun", "aprun", NULL};
 /* With these, `ssh` only carries the bytes of a program that does have the view. */
 static const char *const carried[] = {"sftp", "scp -", "rsync", "git-", NULL};
+
+enum { MAX_WATCHES = 4096, SENTRY_MILLISECONDS = 20 };
 
 typedef struct {
     const char *program, *top; /* It sees only what is at or below `top`. */
@@ -197,13 +204,93 @@ static bool may_go_on(Sight *sight) {
     return !sight->is_refused;
 }
 
+typedef struct {
+    int events;
+    const char *name, **names; /* The handed path that is being added, and each watch's. */
+    bool is_blind;
+} Sentry;
+
+typedef struct {
+    Sentry *sentry;
+    const char *path;
+} Watched;
+
+static void watch(Sentry *sentry, const char *path);
+
+static int watch_member(const struct dirent64 *entry, void *context) {
+    Watched *folder = context;
+    char path[strlen(folder->path) + NAME_MAX + 2];
+    sprintf(path, "%s/%s", folder->path, entry->d_name);
+    if (!is_dots(entry->d_name) && !is_tessels(entry->d_name) && entry->d_type != DT_REG &&
+        entry->d_type != DT_LNK)
+        watch(folder->sentry, path);
+    return 0;
+}
+
+static void watch(Sentry *sentry, const char *path) {
+    int number = KERNEL(inotify_add_watch, sentry->events, path, IN_OPEN);
+    sentry->is_blind |= number < 0 && errno != ENOENT && errno != EACCES && errno != ENOTDIR;
+    sentry->is_blind |= number >= MAX_WATCHES;
+    if (number >= 0 && !sentry->is_blind) {
+        sentry->names[number] = sentry->name;
+        each_entry(path, watch_member, &(Watched){sentry, path});
+    }
+}
+
+static void stand_guard(Sentry *sentry, Sight *sight, const struct stat *disk, pid_t program) {
+    char events[4096] __attribute__((aligned(8))), link[32];
+    sprintf(link, "/proc/%d/cwd", program);
+    each_entry("/proc/self/fd", close_other, &sentry->events);
+    for (bool goes_on = true; goes_on;) {
+        poll(&(struct pollfd){sentry->events, POLLIN}, 1, SENTRY_MILLISECONDS);
+        goes_on = KERNEL(readlinkat, AT_FDCWD, link, events, 1) > 0 || errno == EACCES;
+        for (long size; (size = KERNEL(read, sentry->events, events, sizeof events)) > 0;)
+            for (struct inotify_event *each = (void *)events; (char *)each < events + size;
+                 each = (void *)(each->name + each->len))
+                for (size_t at = 0; at < sight->count; at++)
+                    if (each->mask & IN_Q_OVERFLOW ||
+                        (each->mask == IN_OPEN && sentry->names[each->wd] == sight->handed[at] &&
+                         !(each->len && is_tessels(each->name))))
+                        tell(sight, "opened", sight->handed[at], &disk[at]);
+    }
+}
+
+static void post_sentry(Sight *sight, const char *executable) {
+    Sentry sentry = {KERNEL(inotify_init1, IN_CLOEXEC | IN_NONBLOCK)};
+    struct stat disk[sight->count];
+    bool has_any = false;
+    sentry.names = calloc(MAX_WATCHES, sizeof *sentry.names);
+    for (size_t at = 0; at < sight->count; at++) {
+        if (status_of(sentry.name = sight->handed[at], &disk[at]) &&
+            strcmp(sentry.name, executable)) {
+            watch(&sentry, sentry.name);
+            has_any = true;
+        }
+        if (sentry.is_blind)
+            tell(sight, "opened", sentry.name, &disk[at]);
+    }
+    pid_t program = KERNEL(getpid);
+    pid_t parent = has_any && !sentry.is_blind ? KERNEL(clone, SIGCHLD) : -1;
+    if (parent == 0 && KERNEL(clone, SIGCHLD) == 0)
+        stand_guard(&sentry, sight, disk, program);
+    if (parent == 0)
+        KERNEL(exit_group, 0);
+    if (parent > 0)
+        KERNEL(wait4, parent);
+    KERNEL(close, sentry.events);
+    free(sentry.names);
+}
+
 static bool may_start(Sight *sight, const char *program) {
     Place place;
     hand(sight, without_root(strdupa(program)));
     if (find_private(&place, "."))
         hand_descriptor(sight, AT_FDCWD);
     each_entry("/proc/self/fd", hand_if_inherited, sight);
-    return may_go_on(sight);
+    if (!may_go_on(sight))
+        return false;
+    post_sentry(sight, program);
+    return true;
 }
 
 /* Where tracing is denied, Python runs `ldconfig` to find libraries. It has no use for our files. */

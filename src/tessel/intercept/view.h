@@ -94,7 +94,7 @@ enum { CHANGED_UNTRACKED = 4096, DIVERTED = 16384 };                            
 enum { HAS_UNTRACED = 32768 };                  /* `untraced.c` */
 enum { HAS_BELIEFS = 1 << 26 };                 /* `tessel.worker.files.new_folders` */
 enum { ENSURED = 'x', QUESTIONED = 'q' };       /* Its events. */
-enum { HAS_APPENDS = 1 << 20 };                 /* `purposes.c` */
+enum { HAS_APPENDS = 1 << 20, HAS_LET_OFF = 1 << 27 }; /* `purposes.c` */
 enum { LOST_PROGRAM = 128, SENT_SIGNAL = 256 }; /* `children.c` */
 enum { HAS_REMOVED = 512, HAS_OWNERS = 1024, HAS_DATES = 2048 }; /* The first, of declared paths. */
 
@@ -279,6 +279,7 @@ void start(void);
 const char *library_path(void);
 
 /* foreign.c */
+Visitor close_other; /* Of /proc/self/fd. Its context is the number that is to stay open. */
 bool is_traced(void);
 void run_foreign(const char *path, char **arguments);
 

@@ -83,7 +83,9 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     keeping: Keeping | None = None  #: If this says nothing else. It is then the last read.
     is_of_import: bool = False  #: A library read it before the node's workers began.
     time_ns: int | None = None  #: The file's, if the task may have read that.
-    program: str = ""  #: If this only says that the task ran one that could not be followed.
+    #: If this only says that the task ran one that could not be followed. With a name, something
+    #: opened the disk's file there meanwhile, which was not the one that the program was handed.
+    program: str = ""
     twins: list[bytes] = []  #: If this only says that the task linked a file: all its names.
 
     @property

@@ -1,7 +1,7 @@
-#: Proven limits
+#: Correct scripts that are refused
 #: A program that cannot be followed, such as a container, is handed a file's path and also opens it by
-#: a name of its own: it reads the disk's version. A notice names the line. Use only the path.
-#: Shows: another stdout: exit status 0
+#: a name of its own, where the disk has another version. Use only the path.
+#: Shows: namelist is opened on the disk
 """Its twin, which opens `words[1]`, is right. See journal/untraced-programs.md."""
 
 import subprocess

@@ -47,6 +47,7 @@ class Cause(Enum):
     HELD = auto()  #: It tried a lock, and did not find the script's own as they were.
     SIZE = auto()  #: It added to the file, and asked for a size that earlier tasks have changed.
     IMPORT = auto()  #: A library found something else as its node imported it.
+    OPENED = auto()  #: Such a program may have opened the disk's file, and not the task's.
     KEPT = auto()  #: A library in its worker may have kept another content.
     UNTRIED = auto()  #: Line by line, one may have.
     TRIED = auto()  #: It has passed a trial for that, but the result is spoilt.
@@ -226,6 +227,8 @@ class Checker:
         path, ticket = read.path, report.ticket
         if read.twins:
             return None
+        if read.program and read.name:
+            return Stale(path, False, Cause.OPENED, [])
         if read.locks is not None:
             locks = self._past.locks
             has_raced = report.floor >= 0 and locks.may_have_changed(path, ticket)

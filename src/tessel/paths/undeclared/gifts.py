@@ -64,6 +64,7 @@ _REASONS = {
     Cause.OLD: "where there is an older file. To avoid that, make it a ReadWriteFile",
     Cause.HELD: "which the script locks too",
     Cause.SIZE: "whose size earlier calls change. To avoid that, give each call a file of its own",
+    Cause.OPENED: "or may have, on the disk, through a program that Tessel cannot follow",
     Cause.KEPT: "or may have, through a library that had read it before it changed",
     Cause.UNTRIED: "which has changed, so this call has to show that no library keeps it",
     Cause.LOCK: "a lock, so its calls now run in order. To avoid that, untrack the lock too",
@@ -172,6 +173,10 @@ class Gifts:
         is_further = any((each.path, each.is_listed) not in needs.stale for each in stale)
         for each in stale:
             needs.tries[each.path] += 1
+            if each.cause is Cause.OPENED:
+                self._past.reserved[each.path] = report.ticket
+                if needs.tries[each.path] > _MAX_TRIES:
+                    raise self._opened_by_name(report, each.path)
             if needs.tries[each.path] > (_MAX_FURTHER_TRIES if is_further else _MAX_TRIES):
                 raise self._refusal(report, each.path, "it keeps changing")
             if each.cause in _BY_TASKS and needs.misses[each.path] and report.floor >= 0:
@@ -214,6 +219,8 @@ class Gifts:
         for each in stale:
             if each.cause is Cause.IMPORT:
                 raise _CannotGive(each.path, "a library has read it already")
+            if each.cause is Cause.OPENED:
+                continue
             if each.cause in _OF_LIBRARIES:
                 needs.group = needs.group if is_oldest else self._plans
                 continue
@@ -362,6 +369,15 @@ class Gifts:
             self._told.add((report.site, cause))
             site = self._sites.by_number[report.site]
             self._link.on_notice(f"{site.name} ({site.file}:{site.line}) {text}")
+
+    def _opened_by_name(self, report: Report, path: str) -> JobStopped:
+        site = self._sites.by_number[report.site]
+        return JobStopped(
+            f"Tessel cannot follow a program in the task {site.name}, called at {site.file}:"
+            f"{site.line}. Each time that it runs, {shown(path)} is opened on the disk, which has"
+            " another version than the task. Have it use only the path that it is handed, or give"
+            " each call a file of its own"
+        )
 
     def _read_once(self, report: Report, path: str, trouble: str) -> JobStopped:
         site = self._sites.by_number[report.site]

@@ -29,8 +29,6 @@ from tessel.paths.undeclared.checks import Written
 from tessel.paths.undeclared.hints import Hints
 from tessel.paths.undeclared.open_files import OpenFiles
 from tessel.paths.undeclared.past import Past
-from tessel.protocol.script import Untrack
-from tessel.protocol.work import HAS_THREADS
 from tessel.trees import sights, tree
 from tessel.trees.sights import SMALL_FILE_BYTES
 from tessel.trees.wildcards import matching, pattern_at
@@ -118,13 +116,9 @@ class Looks:
         self._last: dict[tuple[object, ...], str] = {}  # By line, its last path.
         self._needless = 0, -1  # The tickets between which a look last waited in vain.
         self._began = WeakKeyDictionary[threading.Thread, int]()  # The next ticket, at its start.
-        self._has_threads = False  # Of the user's.
         self._sought: set[str] = set()  # By threads, while tasks were unsettled.
         self.signals: set[str] = set()  #: The running task's files that threads have been shown.
         self._sweep_at, self._started_ns = _FIRST_SWEEP, time.time_ns()
-        self._process = os.getpid()
-        for thread in threading.enumerate():
-            self._tell_of(thread)
 
     def before(self, how: How, path: str, *, may_wait: bool = True) -> bool:
         """The script is about to use a path on disk. Return whether the line will wait again."""
@@ -136,6 +130,10 @@ class Looks:
         if (caller := _find_caller(how)) is None or is_untracked(path):
             return False
         how, look = caller
+        for step in (
+            (path, *parents(path)) if self._past.reserved and may_wait and _may_wait() else ()
+        ):
+            self._link.wait(self._past.reserved.pop(step, 0))
         if how is How.WRITE:
             self.open_files.saw_open(path, look.line)
         link, line = self._link, (how, look.code, look.number)
@@ -219,13 +217,6 @@ class Looks:
     def _before_thread(self, event: tuple[Any, ...]) -> None:
         if isinstance(thread := getattr(event[0], "__self__", None), threading.Thread):
             self._began[thread] = self._link.next_ticket
-            self._tell_of(thread)
-
-    def _tell_of(self, thread: threading.Thread) -> None:
-        is_users = thread is not threading.main_thread() and not thread.name.startswith("tessel")
-        if is_users and not self._has_threads and os.getpid() == self._process:
-            self._has_threads = True
-            self._link.tell(Untrack(HAS_THREADS))
 
     def _follows(self, how: How, path: str, look: Look) -> int:
         """Return the first call that may be waiting for a change. It runs beside the thread."""

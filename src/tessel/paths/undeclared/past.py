@@ -81,6 +81,8 @@ class Past:
         self.asked_for: set[str] = set()  #: Those of them that a task has used.
         self._has_noted_start = False
         self.reused: set[str] = set()  #: Undeclared files that this run wrote, and then overwrote.
+        #: Paths that the script must leave alone until a call, by its ticket, has settled.
+        self.reserved: dict[str, int] = {}
         self.fetches = 0  #: Of declared versions.
         # Paths that were pending, and folders above them: the next ticket when that ended.
         self._were_pending: OrderedDict[str, int] = OrderedDict()
@@ -116,7 +118,8 @@ class Past:
 
     def date_back(self, path: str, ticket: int) -> None:
         """A task has waited for those changes, so they came before all later calls."""
-        self._changes[path] = deque(each for each in self._changes[path] if each.ticket <= ticket)
+        if changes := self._changes.get(path):
+            self._changes[path] = deque(each for each in changes if each.ticket <= ticket)
 
     def await_entry(self, ticket: int) -> None:
         """Wait until a call's outputs are in the table. Do not hold the disk's lock."""

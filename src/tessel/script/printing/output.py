@@ -30,6 +30,7 @@ from typing import Any, Protocol
 
 from tessel.client.link import Link
 from tessel.paths import hooks
+from tessel.script.printing.background import ASKING, Background
 from tessel.script.printing.overflow import Overflow
 from tessel.script.printing.redirect import Redirect
 from tessel.script.printing.streams import Guarded, watch_descriptor
@@ -43,7 +44,7 @@ Item = int | str | Callable[[], object]
 
 _POLL_SECONDS = 0.05
 _CHUNK_BYTES = 2**20
-_MAX_QUEUED = 200_000
+_MAX_QUEUED, _WAITS_TO_TELL = 200_000, 3
 _JUST = 2**-16  # What the script prints comes this long before its next call.
 
 
@@ -101,7 +102,9 @@ class Output:
         self._closed = False
         self._abandoned = 0  # Tasks below this ticket were left running by an interrupt.
         self._process = os.getpid()
+        self._background, self._waits = Background(self.before_use), 0
         self._handlers: dict[str, hooks.Handler] = {
+            **dict.fromkeys(ASKING, lambda _: self._before_asking()),
             **dict.fromkeys(hooks.SPAWNS, self._before_child),
             **dict.fromkeys(("builtins.input", "builtins.breakpoint"), self._hand_over),
             "open": self._before_open,
@@ -306,8 +309,10 @@ class Output:
 
     def _is_showing(self) -> bool:
         """Say whether this is Tessel at work, or a forked process, to which nothing is owed."""
-        is_locked: bool = self.lock._is_owned()  # type: ignore[attr-defined]
-        return is_locked or hooks.unwatched.depth > 0 or os.getpid() != self._process
+        return self._is_locked() or hooks.unwatched.depth > 0 or os.getpid() != self._process
+
+    def _is_locked(self) -> bool:
+        return bool(self.lock._is_owned())  # type: ignore[attr-defined]
 
     def _take_text(self, stream: Any, text: str) -> bool:
         """Give a turn to what the script writes to the redirected stream itself."""
@@ -317,6 +322,8 @@ class Output:
 
     def _before_open(self, event: tuple[Any, ...]) -> None:
         """Wait if it is /dev/stdout by any name, or a file that `sys.stdout` leads to."""
+        if event[2] & os.O_ACCMODE:
+            self._before_asking()
         files = [os.fstat(self._spool)] if self._diverted else self._guarded.statuses
         if files and not isinstance(event[0], int):
             try:
@@ -396,6 +403,20 @@ class Output:
         """A child that shares standard output gets the real one, when its turn has come."""
         if sys._getframe(2).f_locals.get("c2pwrite", -1) == -1:
             self._hand_over()
+            self._background.before_start()
+
+    def _before_asking(self) -> None:
+        is_behind = self._diverted and not (self._is_locked() or os.getpid() != self._process)
+        is_main = threading.current_thread() is threading.main_thread()  # Tasks may await others.
+        if is_behind and is_main and self._background.is_running(self._real):
+            self._waits += not self._idle()
+            if self._waits == _WAITS_TO_TELL:
+                self._waits += 1
+                self._link.on_notice(
+                    "the script waits for its tasks before it changes a file, since a program in"
+                    " the background may answer on standard output. To avoid that, redirect it"
+                )
+            self.drain()
 
     def _poll(self) -> None:
         """Show what the script prints after its last task has settled."""

@@ -168,7 +168,8 @@ class Sandbox:
             if state & HAS_UNTRACED and (fault := untraced.find_fault(self._table, self.view.root)):
                 errors.raised.append(fault)  # It stands for whatever else the task has raised.
         if state & HAS_UNTRACED and not errors.raised:
-            self.undeclared.add_reads(untraced.unseen_reads(self._table))
+            with self._table:
+                self.undeclared.add_reads(untraced.unseen_reads(self._table, self.view.root))
         self.lost_program = state & (LOST_PROGRAM | SENT_SIGNAL) == LOST_PROGRAM
         self.must_stop = bool(state & (TOOK_TURN | OUT_OF_TURN)) or self.lost_program
         try:

@@ -9,7 +9,7 @@ from contextlib import suppress
 from stat import S_ISLNK
 
 from tessel.trees.sights import FOLDER
-from tessel.values.uses import Read
+from tessel.values.uses import Read, name_of
 from tessel.worker.files.layout import FileFault
 from tessel.worker.files.table import Found, Table
 
@@ -19,7 +19,7 @@ def find_fault(table: Table, root: str) -> FileFault | None:
     for note, entry in table.entries():
         if not note.startswith("/") and note.count("\n") >= 2:
             role, program, path = note.split("\n", 2)
-            if role == "started" or (role == "output" and _is_made(root + path)):
+            if role in ("started", "opened") or (role == "output" and _is_made(root + path)):
                 continue
             if role == "input" and entry.found and _is_on_disk(path, root + path, entry.found):
                 continue
@@ -31,10 +31,18 @@ def find_fault(table: Table, root: str) -> FileFault | None:
     return None
 
 
-def unseen_reads(table: Table) -> list[Read]:
-    """Return one for each such program, which stands for all that it may have read undeclared."""
-    names = (note.split("\n")[1] for note, _ in table.entries() if note.startswith("started\n"))
-    return [Read(b"", FOLDER, program=name) for name in names]
+def unseen_reads(table: Table, root: str) -> list[Read]:
+    """Return one for each such program, which stands for all that it may have read undeclared.
+
+    There is another for each wrong file that it may have opened. Call it as `find_fault`.
+    """
+    reads = []
+    for note, entry in table.entries():
+        if note.startswith(("started\n", "opened\n")):
+            _, program, path = note.split("\n", 2)
+            if not (entry.found and _is_on_disk(path, root + path, entry.found)):
+                reads.append(Read(name_of(path) or b"." if path else b"", FOLDER, program=program))
+    return reads
 
 
 def _is_made(private: str) -> bool:

@@ -1,0 +1,27 @@
+#: Wrong answers
+#: A program that cannot be followed is handed a file's path, and also uses a name of its own for it. It
+#: finds the disk's state if nothing is there yet, or if it only asks for the status. Use only the path.
+#: A server that a task asks to read a path, as through paramiko, sees the disk too.
+#: Shows: another stdout: exit status 0
+"""A watch on the disk hears only of files that are opened."""
+
+import subprocess
+import time
+from pathlib import Path
+
+from tessel import ReadFile, task
+
+CODE = b'#include <stdio.h>\nint main() { return !fopen("namelist", "r"); }'
+subprocess.run(["cc", "-static", "-xc", "-", "-o", "apptainer"], input=CODE, check=True)
+
+
+@task
+def model(namelist: ReadFile):
+    time.sleep(1)
+    return subprocess.call(["./apptainer", namelist])
+
+
+Path("namelist").write_text("1")
+result = model("namelist")
+Path("namelist").unlink()
+print(result)
