@@ -45,10 +45,10 @@ class Loans:
     def is_crowded(self) -> bool:
         return len(self._table.entries) > self._prune_at
 
-    def put(self, path: str, status: os.stat_result, checksum: int) -> int:
+    def put(self, path: str, size: int, tail: bytes, checksum: int) -> int:
         """Return a new blob that is the file at `path`."""
-        loan = Loan(os.fsencode(path), tree.tail_of(status.st_mode, status.st_size))
-        blob = self._link.put_lent(Part(status.st_size + len(loan.tail), checksum), loan)
+        loan = Loan(os.fsencode(path), tail)
+        blob = self._link.put_lent(Part(size + len(loan.tail), checksum), loan)
         with self._changing:
             self._table.add(path, _Lent(blob, loan.tail))
         return blob

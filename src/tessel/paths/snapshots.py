@@ -21,6 +21,7 @@ from tessel.paths.times import DiskTimes
 from tessel.paths.updates import Base, digests_of
 from tessel.protocol.work import LARGE_BYTES
 from tessel.store.parts import checksum_all
+from tessel.system.holes import Holes
 from tessel.trees import tree
 from tessel.trees.sights import status_of
 
@@ -35,6 +36,7 @@ class _Snapshot:
     __slots__ = (
         "checksum",
         "digests",
+        "holes",
         "is_database",
         "links",
         "reused_at",
@@ -53,6 +55,7 @@ class _Snapshot:
         self.reused_at = 0  #: The ticket of the last call to take it as `unchanged_file`.
         self.links: tuple[str, ...] = ()  #: Where the links in it lead, if out of it.
         self.digests: dict[str, int] = {}  #: Of its items, by name.
+        self.holes: dict[str, Holes] | None = None  #: None until it has been read.
         self.is_database = False
         self.times = DiskTimes("", {}, ())
 
@@ -129,13 +132,15 @@ class Snapshots:
         packed = tree.Packed(path, skip)
         refuse_placeholder(path, packed.items)
         checksum = checksum_all(packed)
+        if snapshot and snapshot.holes not in (None, packed.holes):
+            snapshot = None
         if not snapshot or snapshot.checksum != checksum or not snapshot.version:
             is_hot = snapshot is not None and snapshot.checksum == checksum
             snapshot = self._supply(path, packed, checksum, not (mapped or is_volatile), is_hot)
         if not snapshot.digests:
             snapshot.digests = digests_of(packed, checksum)
         snapshot.is_database = next(iter(packed))[: len(databases.HEADER)] == databases.HEADER
-        snapshot.links = _outward_links(path, packed)
+        snapshot.links, snapshot.holes = _outward_links(path, packed), packed.holes
         if snapshot.untrusted != signature:
             is_fine = all(item[4] % 10**9 for item in signature if item[4])
             snapshot.untrusted, snapshot.times = signature, _times(path, signature)
@@ -176,6 +181,8 @@ class Snapshots:
         """A large copy that was given up and is wanted again `is_hot`, and stays this time."""
         self.forget(path)
         size = sum(size for _, _, size in packed.items)
+        if packed.holes:
+            packed.stamp_all(tree.Stamp(0))
         if (
             self._held_bytes + size > _COPIED_BEFORE_LENDING_BYTES
             and is_steady
@@ -184,7 +191,9 @@ class Snapshots:
             and not self._disk.opened.is_open_to_write(path)
         ):
             self.hashed_bytes += size
-            return self.remember(path, self._disk.loans.put(path, status, checksum), checksum)
+            whole = checksum_all(packed) if packed.holes else checksum
+            blob = self._disk.loans.put(path, size, packed[-1], whole)
+            return self.remember(path, blob, checksum)
         while self._copies and self._held_bytes + size > _MOST_COPIED_BYTES:
             self._give_up(next(iter(self._copies)))
         snapshot = self.remember(path, self._link.put(packed), checksum)

@@ -4,7 +4,7 @@ The bytes are the contents of every file and link, then an index of (relative pa
 parents before children, then a footer. Times and owners are left out, so equal trees give equal
 bytes on every machine. The index comes last so that a lone file's bytes start with the file itself.
 A task's output may have `Stamps` before its index. The index says which files are hard links to
-each other. Long runs of zeros are extracted as holes.
+each other. Holes are stored as zeros, and only a stamp says where they were.
 """
 
 import itertools
@@ -21,6 +21,7 @@ from stat import S_IMODE, S_ISDIR, S_ISGID, S_ISLNK, S_ISREG, S_ISUID
 from typing import Any, NamedTuple
 
 from tessel.system import reading
+from tessel.system.holes import Holes, are_zeros, data_spans, holes_of
 from tessel.system.removal import remove as remove
 
 #: How a task uses a path. A mode is a sum of these.
@@ -43,7 +44,6 @@ worker_folder: str | None = None
 _FORMAT, _WITH_TWINS = 1, 2
 _FOOTER = struct.Struct("<I?B")  # Length of the index, `appended`, format.
 _MAP_FROM_BYTES = 2**20
-_HOLE = bytes(2**16)
 
 Buffer = bytes | memoryview
 #: Relative path, mode, size, modification time, change time, inode.
@@ -61,6 +61,7 @@ class Stamp(NamedTuple):
     owner: tuple[int, int] | None = None  #: A user and a group that they gave it, or -1 for either.
     age: int = 0  #: By how many versions its writing came before the tree's.
     later: int = 0  #: How many files the same task wrote after it.
+    holes: Holes = ()
 
 
 FRESH = Stamp(1)
@@ -140,6 +141,7 @@ class Packed(Sequence[Buffer]):
         self.appended = appended  #: A task wrote this as if it were adding to an older file.
         self.items: list[tuple[str, int, int]] = []
         self.twins: dict[str, str] = {}  #: For each later name of a file, its first.
+        self.holes: dict[str, Holes] = {}
         self._pieces: list[bytes | str] = []
         self._mapped = "", memoryview(b"")
         firsts: dict[tuple[int, int], str] = {}
@@ -151,6 +153,8 @@ class Packed(Sequence[Buffer]):
             size = status.st_size if isinstance(piece, str) else len(piece)
             self.items.append((name, status.st_mode, size))
             self._pieces.append(piece)
+            if holes := holes_of(path + name, status):
+                self.holes[name] = holes
             if status.st_nlink > 1 and S_ISREG(status.st_mode):  # noqa: SIM102
                 if (first := firsts.setdefault((status.st_dev, status.st_ino), name)) != name:
                     self.twins[name] = first
@@ -161,6 +165,11 @@ class Packed(Sequence[Buffer]):
         if stamps:
             self.stamps, self._pieces[-1] = stamps, _encode_stamps(stamps) + self[-1]
         return self
+
+    def stamp_all(self, usual: Stamp = FRESH) -> "Packed":
+        """Give every item one stamp, but for its holes."""
+        pairs = ((n, usual._replace(holes=self.holes.get(n, ()))) for n, _, _ in self.items)
+        return self.stamp({name: stamp for name, stamp in pairs if stamp != FRESH})
 
     def complete_in_place(self) -> bool:
         """Turn a lone large file into its packed bytes, with no copy. Return whether it was one."""
@@ -250,7 +259,8 @@ def is_lone(end: Buffer) -> bool:
 
 
 def _encode_stamps(stamps: Stamps) -> bytes:
-    return marshal.dumps({name: tuple(stamp) for name, stamp in stamps.items()}, 2)
+    rows = {name: tuple(stamp) if stamp.holes else stamp[:-1] for name, stamp in stamps.items()}
+    return marshal.dumps(rows, 2)
 
 
 @lru_cache(maxsize=2)
@@ -375,11 +385,12 @@ class Tree:
 
     def is_dense_file(self) -> bool:
         """Whether it is one file, which would be extracted with no holes."""
-        if len(self.items) != 1 or not S_ISREG(self.items[0][1]):
-            return False
-        content, step = self._content(0), len(_HOLE)
-        blocks = (content[at : at + step] for at in range(0, len(content), step))
-        return not any(map(_HOLE.startswith, blocks))
+        return len(self.items) == 1 and S_ISREG(self.items[0][1]) and not self._holes("")
+
+    def _holes(self, name: str) -> Holes:
+        if isinstance(self._data, Packed):
+            return self._data.holes.get(name, ())
+        return self.stamps.get(name, FRESH).holes
 
     @property
     def _contents_end(self) -> int:
@@ -411,7 +422,7 @@ class Tree:
             ):
                 os.link(first, place)
             elif S_ISREG(mode):
-                _write(place, self._pieces(position), S_IMODE(mode), time_ns)
+                self._write(place, position, time_ns)
             elif S_ISDIR(mode):
                 os.mkdir(place, 0o700)
                 folders.append((place, S_IMODE(mode)))
@@ -467,33 +478,27 @@ class Tree:
         starts = self._index.starts
         return self._data[starts[position] : starts[position + 1]]
 
-
-def _write(path: str, pieces: list[Buffer], permissions: int, time_ns: int | None) -> None:
-    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
-    try:
-        is_large, size = sum(map(len, pieces)) >= _MAP_FROM_BYTES, 0
-        for piece in pieces:
-            (_write_sparse if is_large else _write_at)(descriptor, memoryview(piece), size)
-            size += len(piece)
-        if is_large:
-            os.ftruncate(descriptor, size)
-        os.fchmod(descriptor, permissions)
-        if time_ns is not None:
-            os.utime(descriptor, ns=(time_ns, time_ns))
-    finally:
-        os.close(descriptor)
+    def _write(self, path: str, position: int, time_ns: int | None) -> None:
+        (name, mode, size), content = self.items[position], Joined(self._pieces(position))
+        # Another program may have filled one as the file was read.
+        holes = tuple(h for h in self._holes(name) if all(map(are_zeros, content.between(*h))))
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        try:
+            for start, stop in data_spans(holes, size):
+                at = start
+                for piece in content.between(start, stop):
+                    _write_at(descriptor, piece, at)
+                    at += len(piece)
+            if holes:
+                os.ftruncate(descriptor, size)
+            os.fchmod(descriptor, S_IMODE(mode))
+            if time_ns is not None:
+                os.utime(descriptor, ns=(time_ns, time_ns))
+        finally:
+            os.close(descriptor)
 
 
 def _write_at(descriptor: int, content: Buffer, start: int) -> None:
     while content:
         count = os.pwrite(descriptor, content, start)
         content, start = memoryview(content)[count:], start + count
-
-
-def _write_sparse(descriptor: int, content: memoryview, offset: int) -> None:
-    start = 0
-    for at in range(0, len(content), len(_HOLE)):
-        if _HOLE.startswith(content[at : at + len(_HOLE)]):
-            _write_at(descriptor, content[start:at], offset + start)
-            start = at + len(_HOLE)
-    _write_at(descriptor, content[start:], offset + start)

@@ -1,17 +1,20 @@
 """When each of a call's outputs was written, with no reading of a clock; see `tree.Stamp`."""
 
+import os
 from functools import cached_property
 from typing import NamedTuple
 
 from tessel.protocol.work import Call
+from tessel.system.holes import Holes, holes_of
 from tessel.values.times import squeeze, unsqueeze
 from tessel.worker.files.dating import Dating
 from tessel.worker.files.stamps import NOW, Stamper, When
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
-#: How far before the call some of its inputs were made, by position; and each output's times.
-_Note = tuple[dict[int, int], list[list[When]]]
+#: How far before the call some of its inputs were made, by position; each output's times; and its
+#: holes, which depend on the node's disk.
+_Note = tuple[dict[int, int], list[list[When]], list[dict[str, Holes]]]
 
 
 class Output(NamedTuple):
@@ -44,6 +47,11 @@ class Order:
         times = self._times(outputs)
         if self._call.ticket in self._inputs.orders:
             times = [dict.fromkeys(own, NOW) for own in times]
+            holes = self._earlier[2]
+        else:
+            holes = list(map(self._holes, outputs))
+        for output, its in zip(outputs, holes, strict=False):
+            output.stamper.set_holes(its)
         for own, earlier in zip(times, self._earlier[1], strict=False):
             own.update(zip(sorted(own), earlier, strict=False))
         for (_, version, source, stamper, files, _), own in zip(outputs, times, strict=True):
@@ -51,7 +59,11 @@ class Order:
             stamper.date(version - self._call.ticket + self._back(source) if has_older else 0, own)
         rows = [[own[name] for name in sorted(own)] for own in times]
         is_plain = not self._backs and [when for row in rows for when in row] in ([], [NOW])
-        return b"" if is_plain else squeeze((self._backs, rows))
+        return b"" if is_plain and not any(holes) else squeeze((self._backs, rows, holes))
+
+    def _holes(self, output: Output) -> dict[str, Holes]:
+        paths = ((name, self._view.root + output.path + name) for name in output.files)
+        return {name: holes for name, path in paths if (holes := holes_of(path, os.lstat(path)))}
 
     def _times(self, outputs: list[Output]) -> list[dict[str, When]]:
         times, new = [dict[str, When]() for _ in outputs], []
@@ -93,4 +105,4 @@ class Order:
         if note := self._inputs.orders.get(self._call.ticket):
             earlier: _Note = unsqueeze(note)
             return earlier
-        return {}, []
+        return {}, [], []

@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from stat import S_ISDIR, S_ISREG
 
+from tessel.system.holes import Holes
 from tessel.trees import tree
 from tessel.trees.census import Changes
 from tessel.trees.tree import FRESH, Item, Stamp, Stamps
@@ -83,6 +84,10 @@ class Stamper:
         stamps |= {name: Stamp(1, is_replaced=name in replaced) for name in written}
         self._fresh = written
         return written
+
+    def set_holes(self, holes: dict[str, Holes]) -> None:
+        for name in holes.keys() & self.by_name.keys():
+            self.by_name[name] = self.by_name[name]._replace(holes=holes[name])
 
     def date(self, distance: int, times: dict[str, When]) -> None:
         """The new version is `distance` after the old one. `times` may have folders too."""

@@ -288,7 +288,7 @@ class Undeclared:
             status = os.lstat(private)
             if start or status.st_size >= SMALL_FILE_BYTES:
                 private = self._hold(private, start or 0)
-            packed = Packed(private).stamp(stamps)
+            packed = Packed(private).stamp_all(stamps.get("", tree.FRESH))
             deed = Deed.PUT if start is None else Deed.APPEND
             write = uses.add(path, deed, sights.in_tree(Tree(packed)), packed)
             write.found_mode = change.found_mode
