@@ -31,7 +31,11 @@ FREED = """
     def size(run: ReadDir):
         return os.path.getsize(run / "a")
 
-    Path("namelist").write_text("new in each run")
+    @task
+    def write(namelist: WriteFile):
+        Path(namelist).write_text("each reader sees another time")
+
+    write("namelist")
     make(run := scratch(), "namelist")
     # task(abs)(0)
     step(run)
@@ -97,3 +101,48 @@ def test_stamps_that_were_stored_with_ranks_keep_their_order():
     stamps = tree.Tree(marshal.dumps(rows, 2) + tree.ending([("", 0o40755, 0)])).stamps
     found = [(stamp.is_written, stamp.time_ns, stamp.later) for stamp in stamps.values()]
     assert found == [(1, None, 0), (1, 5, 2), (0, None, 3)]
+
+
+COPIES = """
+    import os, shutil, subprocess, time
+    from pathlib import Path
+    from control import pause, ran
+    from tessel import *
+
+    def copy(source, target):
+        ran(target)
+        subprocess.run(["cp", "-p", source, target], check=True)
+
+    @task
+    def both(source: ReadFile, target: WriteFile):
+        copy(source, target)
+
+    @task
+    def reads(source: ReadFile, target):
+        copy(source, target)
+
+    @task
+    def writes(source, target: WriteFile):
+        copy(source, target)
+
+    @task
+    def drops(source: ReadFile, target: WriteFile):
+        ran(target)
+        shutil.copy2(source, target)
+        Path(target).write_text("with a time of its own")
+
+    Path("namelist").write_text("new in each run")
+    time.sleep(0.02)
+    for function in both, reads, writes, drops:
+        function("namelist", function.__name__)
+    barrier()
+    pause()
+    times = [os.stat(name).st_mtime_ns for name in ("namelist", "both", "reads", "writes")]
+    print(len(set(times)))
+"""
+
+
+def test_a_copy_has_the_time_of_its_source_after_a_resume(cluster, tmp_path):
+    job = Job(tmp_path, cluster.runner, {SCRIPT: COPIES})
+    job.stop_part_way()
+    assert set(job.finish()[1]) == {"both", "reads", "writes"}

@@ -6,6 +6,7 @@ from collections.abc import Container
 import xxhash
 
 from tessel.paths.dates import Dates
+from tessel.protocol.work import ALL_PASSING
 from tessel.values.times import Times
 
 
@@ -25,7 +26,7 @@ class DiskTimes:
             files = [when for name, when in times.items() if part + name not in self._folders]
             new = dates.versions_at(self._path, set(files))
             old = [0 if when in new else when for when in files]
-            digests = _digest(files) + _digest(old) if is_compared else b""
+            digests = _digest(files) + (_digest(old) if is_compared else ALL_PASSING)
             pairs = [(new[when], when) for when in sorted(new)]
             anchors = sorted({*dict(pairs).items(), *dict(reversed(pairs)).items()})
             self._texts[key] = b"%s:%s" % (digests, Times(times, anchors, is_on_disk).encode())

@@ -39,6 +39,7 @@ FOLDERS, FOLDERS_FOUND = b"\0<folders %d%s>", re.compile(rb"\0<folders (\d+)((?:
 #: colon after the position and after the digests. The second digest leaves out this run's times.
 TIMES, TIMES_FOUND = b"\0<times %d%s>", re.compile(rb"\0<times (\d+)((?: \d+:\w*:[^ >]+)+)>")
 TIMES_MARK = TIMES[:8]
+ALL_PASSING = b"0" * 8  #: The second digest, for a folder that holds an earlier run's outputs.
 #: Before an untracked path, this asks for the opposite: to follow a folder that is in TMPDIR.
 WATCHED = b"+"
 HAS_THREADS = b"!"  #: In place of such a path: the script has started a thread of its own.

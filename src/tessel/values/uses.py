@@ -87,6 +87,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     #: opened the disk's file there meanwhile, which was not the one that the program was handed.
     program: str = ""
     twins: list[bytes] = []  #: If this only says that the task linked a file: all its names.
+    keeps_time: bool = False  #: Whether one of the task's outputs has `time_ns`.
 
     @property
     def is_listing(self) -> bool:

@@ -388,7 +388,8 @@ class Checker:
         if read.time_ns is None or read.time_ns == time_ns:
             self._past.saw_time(read.time_ns or 0)
             return False
-        return not (is_resumed and self._past.is_written_in_each_run(read.time_ns, time_ns))
+        may_pass = is_resumed and not read.keeps_time
+        return not (may_pass and self._past.is_written_in_each_run(read.time_ns, time_ns))
 
 
 def _other_cause(report: Report, by_script: bool) -> Cause:

@@ -86,7 +86,7 @@ class Dating:
         # No task can set a change time, so that says what the file system's own clock showed.
         slack = 2 * self._tick_ns
         is_natural = -slack < changed_ns - when < self._now() - self._began_ns + slack
-        return None if is_natural else when
+        return None if is_natural and not self._view.statuses.keeps(when, changed_ns) else when
 
     @property
     def _is_exact(self) -> bool:

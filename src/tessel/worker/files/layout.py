@@ -15,7 +15,7 @@ from stat import S_IFREG, S_IWUSR
 from typing import Any
 
 from tessel.ambient import workdir
-from tessel.protocol.work import OLD_SIZES_FOUND, REPLACING_DIGITS, TIMES_FOUND, Call
+from tessel.protocol.work import ALL_PASSING, OLD_SIZES_FOUND, REPLACING_DIGITS, TIMES_FOUND, Call
 from tessel.trees import tree
 from tessel.trees.census import Census
 from tessel.trees.tree import (
@@ -159,8 +159,8 @@ class Layout:
         self._forbidden: list[str] = []
         self._twins = [each[1:] for each in arguments if type(each) is list and each[0] == "twin"]
         found = TIMES_FOUND.search(description)
-        pairs = (each.split(b":") for each in (found[2].split() if found else ()))
-        self._real_times = {int(at): text for at, _, text in pairs}
+        self._time_rows = [each.split(b":") for each in (found[2].split() if found else ())]
+        self._real_times = {int(at): text for at, _, text in self._time_rows}
         versions = enumerate(call.inputs)
         for argument in arguments:
             self._read(argument, versions)
@@ -265,6 +265,15 @@ class Layout:
         """Say whether a call that has just ended has read the time of any of its inputs."""
         items = (item for use in self.uses for item in use.catalog.census.items.values())
         return self._view.statuses.asking(item[5] for item in items)
+
+    def passing_times(self) -> Iterator[int]:
+        """Yield the inputs' times that are new in each run; see `core.seen_times`."""
+        for _, digests, text in self._time_rows:
+            by_name, anchors, _ = times.decode(text)
+            if digests.endswith(ALL_PASSING):
+                yield from by_name.values()
+            elif anchors:
+                yield from filter(anchors[0][1].__le__, by_name.values())
 
     def is_output(self, private: str) -> bool:
         return private in self.written or is_inside(private, self.written)

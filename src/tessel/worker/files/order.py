@@ -72,6 +72,7 @@ class Order:
                 origin = self._dating.origin_of(when, changed_ns)
                 if isinstance(origin, int):
                     times[at][name] = origin, 0, 0
+                    self._view.statuses.kept.add(origin)
                 elif name in output.folders:
                     times[at][name] = NOW
                 elif origin:

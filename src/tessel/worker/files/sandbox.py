@@ -257,6 +257,11 @@ class Sandbox:
                 f"a static program locked {path}, a large ReadFile that other tasks share; declare"
                 " it as ReadWriteFile"
             )
+        statuses = self.view.statuses
+        passing = set(layout.passing_times() if layout and layout.asking() else ())
+        files = (entry.found for entry in entries.values() if entry.found)
+        asked = {file.mtime_ns for file in files if statuses.asking([file.inode])}
+        statuses.sources, statuses.kept = passing | asked, set()
         twins = []
         if state & NOTED and self._table.paths_with(inodes.LINKED):
             outputs = [use.real for use in layout.uses if use.mode & tree.WRITE] if layout else []
@@ -280,6 +285,8 @@ class Sandbox:
         self._is_tidy = not (layout or self.view.given) or self.view.mirror.is_empty()
         if entries or not self._is_tidy or self._open_files.logs:
             self._hand_over(call, entries or dict(self._table.entries()), failed)
+        if passing & statuses.kept:
+            self._outputs.timed[call.ticket] = True
         if entries or self._old_reads or (layout and layout.occupied):
             locks = (path for path, entry in entries.items() if entry.flags & LOCKED)
             uses = layout.uses if layout else ()

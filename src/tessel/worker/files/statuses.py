@@ -12,7 +12,6 @@ from collections.abc import Callable, Iterable
 from stat import ST_INO, ST_MTIME
 from typing import Any
 
-from tessel.ambient import variables
 from tessel.intercept.preload import LIBRARY
 from tessel.worker.files.table import HAS_UNTRACED, Table
 
@@ -33,12 +32,20 @@ class Statuses:
         self._ask, self._share = self._library.tessel_view_ask, self._library.tessel_view_share
         self._ask.argtypes = ctypes.c_uint64, ctypes.c_uint
         self._share.argtypes = ctypes.c_char_p, ctypes.c_int64, ctypes.c_int64
+        self.sources: set[int] = set()  #: Real times that the call may have copied.
+        self.kept: set[int] = set()  #: The real times that its outputs have.
 
     def asking(self, inodes: Iterable[int]) -> Asking:
         """Say whether the call has read the time of any of these files."""
         asked = (self._ask(inode, 0) for inode in inodes if inode)
         most = max(asked, default=0) if self._library.tessel_view_has_asked() else 0
         return Asking(most or bool(self._table.state[0] & HAS_UNTRACED))
+
+    def keeps(self, when: int, changed_ns: int) -> bool:
+        """Take an output's times, and say whether the first is one of `sources`."""
+        if is_kept := when != changed_ns and when in self.sources:
+            self.kept.add(when)
+        return is_kept
 
     def share(self, private: str, time_ns: int) -> None:
         """Show a link to one of the store's files as a file of the call's own."""
@@ -74,6 +81,5 @@ class Statuses:
         caller = sys._getframe(1).f_back
         module = str(caller.f_globals.get("__name__")) if caller else ""
         if not module.startswith(_TOOLING):
-            # A copy's time shows only if some other code reads it.
-            is_copy = module == "shutil" and not variables.is_watched(variables.TIMES)
+            is_copy = module == "shutil"  # That shows only if it is `kept`.
             self._ask(tuple.__getitem__(status, ST_INO), Asking.MAYBE if is_copy else Asking.SURE)

@@ -150,6 +150,7 @@ class Undeclared:
                     seen[path].mode = 0 if seen[path].was_given else read.found.mode
                     if self._view.statuses.asking([read.found.inode]):
                         seen[path].time_ns = read.found.mtime_ns
+                        seen[path].keeps_time = read.found.mtime_ns in self._view.statuses.kept
             if path in made and path in seen and read.found is None:
                 is_parent = any(os.path.dirname(each) == path for each in made)
                 is_tested = read.how & How.LOOKED and not is_parent
@@ -293,6 +294,7 @@ class Undeclared:
             write = uses.add(path, deed, sights.in_tree(Tree(packed)), packed)
             write.found_mode = change.found_mode
             is_fresh = self._began_ns - _SLACK_NS < status.st_mtime_ns < time.time_ns() + _SLACK_NS
+            is_fresh &= not self._view.statuses.keeps(status.st_mtime_ns, status.st_ctime_ns)
             write.start, write.mtime_ns = start or 0, None if is_fresh else status.st_mtime_ns
 
     def _hold(self, private: str, start: int) -> str:
