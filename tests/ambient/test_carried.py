@@ -135,7 +135,7 @@ print(sync(states))
     assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
 
 
-def test_linked_arguments_are_two_files_in_a_unit_too(cluster, tmp_path):
+def test_a_change_to_linked_arguments_is_refused_in_a_unit_too(cluster, tmp_path):
     script = """
 import os
 from tessel import *
@@ -157,4 +157,6 @@ for _ in range(300):
 print(set(sync(found)))
 """
     write_files(tmp_path, {SCRIPT: script})
-    assert cluster.runner.run(tmp_path).stdout == "{('12', '1')}\n"
+    outcome = cluster.runner.run(tmp_path)
+    assert (outcome.status, outcome.stdout) == (1, ""), str(outcome)
+    assert "hard link" in outcome.stderr and "line 17" in outcome.stderr, str(outcome)

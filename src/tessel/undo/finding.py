@@ -180,9 +180,9 @@ def _check_unflagged(job: Job) -> None:
         with suppress(OSError, Refused):  # That job may be ending, or a later release's.
             run = index.standing() if (index := Index.load(folder)) else None
             seal = seals.load(run) if run else None
-        if not (run and seal and seal.ended_ns <= born_ns) or job.identity in run.noted(_NO_COPIES):
+        if not (run and seal and seal.ended_ns <= born_ns):
             continue
-        if _has_updates_of(run, seal, job.directory):
+        if _has_updates_of(run, seal, job.directory) and job.identity not in run.noted(_NO_COPIES):
             raise _copied(job, run.index.directory, folder)
         with suppress(OSError):
             run.note(_NO_COPIES, job.identity)  # Its own job may come to leave the same files.
@@ -193,13 +193,16 @@ def _has_updates_of(run: LoggedRun, seal: seals.Seal, directory: str) -> bool:
     source = run.index.directory
     own = (p for p in seal.paths if p.startswith(f"{source}/") and not stores.is_inside(p))
     twins = {path: directory + path[len(source) :] for path in own}
+    if not all(_is_copy(seal.paths[path], twin) for path, twin in twins.items()):
+        return False
     updates = [e for e in run.records() if e.kind in DESTRUCTIVE or e.kind == Kind.ROWS]
     updated = {path for each in updates for path in (each.path, each.other)} - set(seal.unchanged)
-    alike = (_is_copy(seal.paths[path], twin) for path, twin in twins.items())
+    moves = [each for each in updates if each.kind == Kind.MOVED]
+    back = {(e.path, e.inode) for e in moves} & {(e.other, e.inode) for e in moves}
+    updated -= {p for p, _ in back if p in twins and seal.paths[p].time_ns < run.entry.began_ns}
     times = ((seal.paths[p].time_ns, files.status_of(twins[p])) for p in updated & twins.keys())
     is_beside = os.path.dirname(source) == os.path.dirname(directory)
-    is_related = any(is_beside or (s and s.st_mtime_ns in (t, t - t % 10**9)) for t, s in times)
-    return is_related and all(alike)
+    return any(is_beside or (s and s.st_mtime_ns in (t, t - t % 10**9)) for t, s in times)
 
 
 def _is_copy(sealed: seals.Sealed, path: str) -> bool:
