@@ -21,6 +21,7 @@ from typing import Any
 
 import numpy as np
 
+from tessel.cpython.instances import own_dict
 from tessel.values import (
     arrays,
     blanks,
@@ -271,7 +272,7 @@ class Encoder(Walker):
         reduction = reducers.reduce(value)
         if isinstance(reduction, str):
             return self._named(value, reduction)
-        if len(reduction) == 2 and is_user_class(type(value)) and reducers.own_dict(value):
+        if len(reduction) == 2 and is_user_class(type(value)) and own_dict(value):
             reduction += vars(value), None, None, reducers.set_state
         if any(part is not None for part in reduction[2:]):
             # A new key each time: how equal constants are shared must not show in the bytes.

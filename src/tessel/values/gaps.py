@@ -16,6 +16,7 @@ import weakref
 from types import CodeType, FrameType, GeneratorType
 from typing import Any, NoReturn
 
+from tessel.cpython.instances import own_dict
 from tessel.values import errors, hooks, reducers
 from tessel.values.errors import TaskMisuse
 
@@ -172,7 +173,7 @@ class Watch:
         return next((each for each in plain if each is not ABSENT), ABSENT)
 
     def _read(self, instance: Any, owner: type) -> Any:
-        hidden, names = self._hidden(), reducers.own_dict(instance) or {}
+        hidden, names = self._hidden(), own_dict(instance) or {}
         if self._name in names and not hasattr(type(hidden), "__set__"):
             return names[self._name]
         if hidden is ABSENT:

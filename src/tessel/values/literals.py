@@ -17,9 +17,9 @@ from collections.abc import Callable, Iterator
 from types import CodeType
 from typing import Any, NamedTuple, TypeVar
 
+from tessel.cpython.instances import own_dict
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
-from tessel.values.reducers import own_dict
 
 T = TypeVar("T")
 _known: dict[str, str] = {}

@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from tessel.cpython.instances import own_dict
 from tessel.values import hooks
 from tessel.values.by_class import ByClass
 from tessel.values.codec import TOO_DEEP, WHOLE, is_bare
@@ -21,7 +22,6 @@ from tessel.values.garbage import TRIALS, confirmed
 from tessel.values.marks import Apply, Blank, Recorder, Ref
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS
-from tessel.values.reducers import own_dict
 
 SEALING_LIBRARIES = ("pandas", "xarray")
 WITHOUT_IDENTITY = (tuple, FunctionType, CellType, Apply, Blank, Recorder)

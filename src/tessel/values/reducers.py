@@ -26,6 +26,7 @@ from typing import Any, TypeVar
 import cloudpickle
 import numpy as np
 
+from tessel.cpython.instances import own_dict
 from tessel.values import _defaults, arrays, caches, finalizers, foreign, handles, hooks
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import by_class, find_compiled, find_import, is_user_class
@@ -155,16 +156,6 @@ def set_attributes(value: Any, wanted: dict[str, Any]) -> None:
             slots[name].__set__(value, item)
         elif names is not None:
             names[sys.intern(name) if type(name) is str else name] = item
-
-
-def own_dict(value: Any) -> dict[str, Any] | None:
-    if not type(value).__dictoffset__:
-        return None
-    try:
-        names: dict[str, Any] = object.__getattribute__(value, "__dict__")
-    except AttributeError:  # From Python 3.12, a TypeVar has one that it does not show.
-        return None
-    return None if names is value else names
 
 
 def set_state(value: Any, state: Any) -> None:

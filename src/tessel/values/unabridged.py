@@ -16,6 +16,7 @@ from typing import Any
 
 import numpy as np
 
+from tessel.cpython.instances import own_dict
 from tessel.values import gaps, reducers
 from tessel.values.errors import CannotTravel
 from tessel.values.gaps import ABSENT
@@ -47,7 +48,7 @@ def reduce_librarys(value: Any) -> Any:
     is_open = reducers.says_how_to_pickle(cls := type(value)) and not reducers.is_compiled_class(
         cls
     )
-    if not (is_open and reducers.own_dict(value)):
+    if not (is_open and own_dict(value)):
         return reducers.reduce(value)
     own = reducers.reduce(value)
     if isinstance(own, str) or _may_be_looked_up(cls, own[0]):

@@ -20,13 +20,13 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tessel.cpython.instances import own_dict
 from tessel.protocol.work import Call
 from tessel.values import arrays, codec, hooks, recorder
 from tessel.values._digest import Sample, doubtful
 from tessel.values.members import count_inside, decoded_identities, identities, mutable_objects
 from tessel.values.nodes import ATOMS
 from tessel.values.outlines import Allowance, is_same, outline, take_digest
-from tessel.values.reducers import own_dict
 from tessel.values.report import Review, Run, View
 from tessel.values.windows import may_overlap, window_of
 from tessel.worker.appends import appended_to

@@ -26,6 +26,7 @@ import numpy as np
 from tessel.client.future import Future
 from tessel.client.link import Link
 from tessel.cpython import native
+from tessel.cpython.instances import own_dict
 from tessel.objects.containers import is_users_class
 from tessel.objects.renaming import pointers
 from tessel.objects.renaming.objects import Objects
@@ -54,7 +55,6 @@ from tessel.values.encoder import Encoder
 from tessel.values.errors import TaskMisuse
 from tessel.values.members import WITHOUT_IDENTITY, decoded_identities, numbered
 from tessel.values.outlines import Allowance
-from tessel.values.reducers import own_dict
 from tessel.values.report import Review, View
 from tessel.values.windows import through
 

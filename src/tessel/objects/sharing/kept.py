@@ -17,13 +17,13 @@ from typing import Any
 import numpy as np
 
 from tessel.cpython import native
+from tessel.cpython.instances import own_dict
 from tessel.objects.renaming.census import owner_of
 from tessel.objects.renaming.memory import Region, is_array, is_covered, layout_of
 from tessel.objects.renaming.objects import Objects
 from tessel.objects.sharing.copies import ADJOIN, CHANGE, GONE, MERGE
 from tessel.values._digest import Sample, digest, doubtful
 from tessel.values.outlines import array_outline, is_same, is_small, outline, take_digest
-from tessel.values.reducers import own_dict
 from tessel.values.windows import Extent
 
 #: The time from one thing that the script does between two calls to the next.
