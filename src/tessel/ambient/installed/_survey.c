@@ -97,15 +97,15 @@ static int meet(PyObject *item, void *context) {
 }
 
 static PyObject *reach(PyObject *module, PyObject *args) {
-    PyObject *roots, *fences, *objects = NULL, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O!O!", &PyList_Type, &roots, &PyList_Type, &fences)) {
+    PyObject *roots, *fences, *closed, *objects = NULL, *result = NULL;
+    if (!PyArg_ParseTuple(args, "O!O!O!", &PyList_Type, &roots, &PyList_Type, &fences, &PyList_Type,
+                          &closed)) {
         return NULL;
     }
     Walk walk = {.parent = -1};
     int failed = 0, collects = PyGC_Disable(); /* Nothing holds what is found until the end. */
-    for (Py_ssize_t at = 0; !failed && at < PyList_GET_SIZE(fences); at++) {
-        PyObject *fence = PyList_GET_ITEM(fences, at);
-        failed = PyType_Check(fence) && add(&walk.closed_classes, (Word)fence) < 0;
+    for (Py_ssize_t at = 0; !failed && at < PyList_GET_SIZE(closed); at++) {
+        failed = add(&walk.closed_classes, (Word)PyList_GET_ITEM(closed, at)) < 0;
     }
     for (Py_ssize_t at = 0; !failed && at < PyList_GET_SIZE(roots); at++) {
         failed = meet(PyList_GET_ITEM(roots, at), &walk);

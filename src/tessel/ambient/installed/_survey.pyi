@@ -1,9 +1,9 @@
 from typing import Any
 
-def reach(roots: list[Any], fences: list[Any], /) -> tuple[list[Any], bytes]:
+def reach(roots: list[Any], fences: list[Any], closed: list[type], /) -> tuple[list[Any], bytes]:
     """Return the objects that the roots lead to, nearest first, and the index of each's holder.
 
-    A class among the fences stands for its instances too.
+    It leaves out the fences, and the instances of the `closed` classes.
     """
 
 def marks(objects: list[Any], /) -> bytes:

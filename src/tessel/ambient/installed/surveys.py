@@ -68,7 +68,8 @@ class Survey:
         roots = [packages.names_of(sys.modules[name]) for name in reversed(self._modules.values())]
         self.objects, self._holders = _survey.reach(
             [*roots, *self._context.values(), *more],
-            _fences(len(sys.modules)) + _own_classes(len(sys.modules)),
+            _fences(len(sys.modules)),
+            _own_classes(len(sys.modules)),
         )
 
     def changes(self) -> Changes:
@@ -161,8 +162,10 @@ def _own_classes(module_count: int) -> list[Any]:
     ]
 
 
-def reachable(roots: list[Any], more_fences: Iterable[Any] = ()) -> list[Any]:
-    return _survey.reach(roots, [*_fences(len(sys.modules)), *more_fences])[0]
+def reachable(
+    roots: list[Any], more_fences: Iterable[Any] = (), closed: Iterable[type] = ()
+) -> list[Any]:
+    return _survey.reach(roots, [*_fences(len(sys.modules)), *more_fences], [*closed])[0]
 
 
 def packages_among(values: list[Any]) -> set[str]:

@@ -95,7 +95,9 @@ def _search(arrays: list[Any], members: list[object]) -> list[Any]:
     is_whole = (uses := len(kinds.libraries_used)) not in _searched_for
     namespaces, passed_over = _scope(is_whole, uses, len(sys.modules))
     roots = [_heap.running(), *namespaces]
-    objects = _heap.unusual_objects() if is_whole else surveys.reachable(roots, _closed_classes)
+    objects = (
+        _heap.unusual_objects() if is_whole else surveys.reachable(roots, closed=_closed_classes)
+    )
     _closed_classes.update(filter(_is_closed.__getitem__, set(map(type, objects))))
     is_numbered = any(map(_births.is_numbered, arrays))  # `ctypes` may take it to any library.
     words = _compiled_words(objects, members, {*_ACCOUNTED_FOR} if is_numbered else passed_over)
@@ -152,7 +154,7 @@ def _borrowed(arrays: list[Any]) -> Words:
 
 def _integers(roots: list[Any]) -> Words:
     """Return those that anything but Tessel holds."""
-    held = gc.get_referents(*surveys.reachable(roots, _closed_classes))
+    held = gc.get_referents(*surveys.reachable(roots, closed=_closed_classes))
     numbers = np.array([n for n in _those(held, _is_integer) if 0 < n < 2**64], np.uint64)
     tables = [
         a
