@@ -16,6 +16,7 @@ from tessel.values._guard import Guard
 from tessel.values.modules import is_user_file
 
 _GIVEN = "given"  # The token of a figure that came to a task as a value.
+_NUMBER = "number", "_number"  # Where a figure keeps it, before Matplotlib 3.10 and since.
 
 
 def watch() -> None:
@@ -40,6 +41,8 @@ class _Managers(OrderedDict[Any, Any]):
         _tell_form(manager)
 
     def pop(self, number: Any) -> Any:  # type: ignore[override]
+        if number not in self and type(number) is int and not hooks.in_worker:
+            _tell("closed elsewhere", None, number)
         _tell("closed", manager := super().pop(number))
         return manager
 
@@ -58,6 +61,8 @@ managers = _Managers()
 elsewhere: list[int] = []
 #: Those that the script had at its call.
 in_script: list[int] = []
+#: In the script, it waits for all calls, and gives each open figure's number by its token.
+count: Callable[[], dict[str, int]] = dict
 
 
 def numbers() -> list[int]:
@@ -69,6 +74,31 @@ def keep(guard: Guard) -> None:
         guard.expect_equal(numbers, numbers())
     else:
         guard.expect_empty(managers)
+
+
+def _others() -> list[int]:
+    """The user asks for a number. Give this process's figures those they have line by line."""
+    wanted, own = count(), [*managers.values()]
+    new = [wanted.get(getattr(each, "_tessel_token", ""), each.num) for each in own]
+    if new != [*managers] and len({*new}) == len(new):
+        OrderedDict.clear(managers)
+        for manager, number in zip(own, new, strict=True):
+            OrderedDict.__setitem__(managers, number, manager)
+            manager.num, names = number, vars(manager.canvas.figure)
+            names.update((name, number) for name in _NUMBER if name in names)
+    return [*wanted.values(), *(elsewhere or in_script)]
+
+
+def _number_of(figure: Any) -> Any:
+    if _is_asked_by_user():
+        _others()
+    if name := next(filter(vars(figure).__contains__, _NUMBER), ""):
+        return vars(figure)[name]
+    raise AttributeError("'Figure' object has no attribute 'number'")
+
+
+def _is_asked_by_user() -> bool:
+    return is_user_file(sys._getframe(2).f_code.co_filename)
 
 
 def _wrap(pyplot: Any) -> None:
@@ -101,8 +131,12 @@ def _wrap(pyplot: Any) -> None:
     def told_get_fignums() -> Any:
         if _asker(2) == "plot":  # pandas draws a Series on the current figure, if there is one.
             _tell("using", manager := get_active(), _is_blank(manager))
-        is_asked_by_user = is_user_file(sys._getframe(1).f_code.co_filename)
-        return sorted({*get_fignums(), *((elsewhere or in_script) if is_asked_by_user else ())})
+        others = _others() if _is_asked_by_user() else ()
+        return sorted({*get_fignums(), *others})
+
+    @functools.wraps(pyplot.fignum_exists)
+    def exists_anywhere(num: Any, exists: Any = pyplot.fignum_exists) -> Any:
+        return (_is_asked_by_user() and num in _others()) or exists(num)
 
     def told_clf(clear: Callable[[], None] = pyplot.clf) -> None:
         clear()
@@ -118,7 +152,8 @@ def _wrap(pyplot: Any) -> None:
             _tell("saving", self.canvas.manager)
         return save(self, *args, **kwargs)
 
-    pyplot.Figure.savefig = told_savefig
+    pyplot.Figure.savefig, pyplot.fignum_exists = told_savefig, exists_anywhere
+    pyplot.Figure.number = property(_number_of, lambda self, new: vars(self).update(number=new))
     registry.get_active = staticmethod(told_get_active)
     pyplot.figure, pyplot.get_fignums = told_figure, told_get_fignums
     pyplot.clf = functools.wraps(pyplot.clf)(told_clf)

@@ -57,9 +57,14 @@ class Figures:
         self._cleared: _Figure | None = None  # The next new figure stands in for it.
         self._is_doubt = False  # Whether the objection falls if the figure is cleared at once.
         output.notices["figure"] = self._hear
+        figures.count = self._count
 
     def numbers(self) -> list[int]:
         return sorted(figure.number for figure in self._open.values())
+
+    def _count(self) -> dict[str, int]:
+        self._output.drain_past_failure()
+        return {token: figure.number for token, figure in self._open.items()}
 
     def _hear(self, event: str, token: str, *details: Any) -> None:
         if event == "form":
@@ -92,6 +97,9 @@ class Figures:
                 self._spared = ""
             case "closed":
                 self._close(token)
+            case "closed elsewhere":
+                found = (t for t, each in self._open.items() if not each.is_scripts)
+                self._close(next((t for t in found if self._open[t].number == details[0]), ""))
             case "closed all":
                 self._open, self._named = {}, {}
 
@@ -114,21 +122,20 @@ class Figures:
             name = self._next_name
             if name is None:
                 name = 1 + next((n for n in reversed(self._named) if isinstance(n, int)), 0)
-            number = self._new_number(is_scripts, own)
+            number = self._new_number(own)
             figure = _Figure(name, is_scripts, self._output.site, number)
             self._named[name] = token
             figure.stands_for, self._cleared = (self._cleared, ()) if self._cleared else None, None
         self._open[token], self._next_name = figure, None
 
-    def _new_number(self, is_scripts: bool, own: int) -> int:
+    def _new_number(self, own: int) -> int:
         """Only the newest figures count, since a script may leave thousands open."""
         if isinstance(self._next_name, int):
             return self._next_name
         if self._cleared and self._next_name is None:
             return self._cleared.number
         newest = itertools.islice(reversed(self._open.values()), _NEWEST)
-        unseen = (each.number for each in newest if not (is_scripts and each.is_scripts))
-        return max(own, 1 + max(unseen, default=0))
+        return max(own, 1 + max((each.number for each in newest), default=0))
 
     def _take_over(self, expected: str, token: str, is_blank: bool) -> bool:
         """A process uses `token` in place of `expected`. Return whether that makes an objection."""
