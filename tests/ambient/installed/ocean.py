@@ -42,7 +42,7 @@ _tracers, _hooks, _local = {}, [], threading.local()
 _units = contextvars.ContextVar("units", default=0)
 _model, _slotted, _depth = _Model(), _Slotted(), _make_closure()
 _slotted.tide = 0
-_log = sys.stdout
+_log, _wind, _work = sys.stdout, np.zeros(2), np.zeros(2)
 _is_ready, _grid, _areas, _runs, _serial = False, None, {}, 0, 0
 
 
@@ -134,3 +134,13 @@ def start(path, text):
 def smooth(values):
     time.sleep(0.002)  # Tessel's threads go on meanwhile.
     return values / 2
+
+
+def blow(speed):
+    _wind[1] = speed
+    return speed
+
+
+def stress(drag):
+    _work[:] = drag * _wind + 1
+    return _work.tolist()

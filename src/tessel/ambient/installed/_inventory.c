@@ -35,6 +35,23 @@ static int mix_in(PyObject *item, void *context) {
     return 0;
 }
 
+static void mix_in_bytes(PyObject *array, uint64_t *hash) {
+    Py_buffer view;
+    if (PyType_HasFeature(Py_TYPE(array), Py_TPFLAGS_HEAPTYPE)) {
+        return; /* It is trapped. */
+    }
+    if (PyObject_GetBuffer(array, &view, PyBUF_ANY_CONTIGUOUS) < 0) {
+        PyErr_Clear();
+        return;
+    }
+    for (Py_ssize_t at = 0; at < view.len; at += sizeof(uintptr_t)) {
+        uintptr_t word = 0;
+        memcpy(&word, (char *)view.buf + at, Py_MIN(sizeof word, (size_t)(view.len - at)));
+        mix_in((PyObject *)word, hash);
+    }
+    PyBuffer_Release(&view);
+}
+
 static uint64_t hash_of(PyObject *item) {
     uint64_t hash = 1;
     PyObject *key, *value = NULL;
@@ -47,6 +64,8 @@ static uint64_t hash_of(PyObject *item) {
         PyContextVar_Get(item, NULL, &value);
         mix_in(value, &hash);
         Py_XDECREF(value);
+    } else if (!PyObject_IS_GC(item) && !strcmp(Py_TYPE(item)->tp_name, "numpy.ndarray")) {
+        mix_in_bytes(item, &hash);
     } else if (PyObject_IS_GC(item)) {
         Py_TYPE(item)->tp_traverse(item, mix_in, &hash);
     }

@@ -1,7 +1,7 @@
 """What installed libraries' Python code holds, and each change to it, whichever call has made that.
 
-It has the globals of their modules, and the classes, objects, containers and closures that those
-lead to. A survey goes further, and takes a thousand times as long.
+It has the globals of their modules, and the classes, objects, containers, closures and small
+arrays that those lead to. A survey goes further, and takes a thousand times as long.
 """
 
 import collections
@@ -105,6 +105,8 @@ class Inventory:
                 continue
             if issubclass(cls, type) and not packages.of(owner):
                 continue
+            if places.is_array(cls) and not _may_hold_settings(owner):
+                continue
             storage = places.storage(owner)
             if storage is owner and _length(owner) > _MOST_ITEMS:
                 continue
@@ -156,10 +158,16 @@ def is_same(one: Any, other: Any, depth: int = _DEPTH) -> bool:
 def _is_entered(cls: type) -> bool:
     if cls in (*_CONTAINERS, types.FunctionType, classmethod, staticmethod, property):
         return True
-    if issubclass(cls, (*_NAMESPACES, type)):
+    if issubclass(cls, (*_NAMESPACES, type)) or places.is_array(cls):
         return True
     has_places = bool(cls.__dictoffset__ or places.slots_of(cls))
     return has_places and not issubclass(cls, types.ModuleType) and bool(packages.of(cls))
+
+
+def _may_hold_settings(array: Any) -> bool:
+    """A larger one would make each call dearer."""
+    is_simple = array.flags.writeable and array.flags.forc and array.dtype.kind in "biufc"
+    return bool(is_simple and array.size <= _MOST_ENTERED)
 
 
 def _holds_data(cell: types.CellType) -> bool:

@@ -15,7 +15,7 @@ from tessel.ambient.tables import ABSENT
 from tessel.values.modules import by_class
 
 Path = tuple[Any, ...]
-WHOLE = "[:]"  #: The one key of a list, a set, a closure's cell and a context variable.
+WHOLE = "[:]"  #: The one key of a list, a set, an array, a closure's cell and a context variable.
 _tokens: dict[Any, Any] = {}
 
 
@@ -32,6 +32,10 @@ def storage(owner: Any) -> Any:
     return owner
 
 
+def is_array(cls: type) -> bool:
+    return cls is getattr(sys.modules.get("numpy"), "ndarray", None)
+
+
 def entries(owner: Any) -> dict[Any, Any]:
     """Return a copy."""
     cls = type(inner := storage(owner))
@@ -39,6 +43,8 @@ def entries(owner: Any) -> dict[Any, Any]:
         return inner.copy() if cls is dict else dict(dict.items(inner))
     if cls is list or cls is set:
         return {WHOLE: owner.copy()}
+    if is_array(cls):
+        return {WHOLE: owner.tobytes()}
     if cls is contextvars.ContextVar:
         return {WHOLE: owner.get(ABSENT)}
     if cls is types.CellType:
@@ -64,6 +70,8 @@ def write(owner: Any, key: Any, value: Any) -> None:
     if cls is list or cls is set:
         owner.clear()
         (owner.extend if cls is list else owner.update)(value)
+    elif is_array(cls):
+        owner[...] = cls(owner.shape, owner.dtype, value)
     elif cls is contextvars.ContextVar:
         set_variable(owner, value)
     elif cls is types.CellType and value is ABSENT:

@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 from tessel.ambient.installed import packages, places
 from tessel.ambient.installed.inventory import HARMLESS, Change, is_same
 from tessel.ambient.tables import ABSENT
+from tessel.values import hooks
 from tessel.values.modules import find_import
 
 _PLAIN = str, bytes, int, float, complex, types.NoneType, enum.Enum, os.PathLike
@@ -50,6 +51,8 @@ def is_setting(change: Change, functions: dict[str, list[types.FunctionType]]) -
     if (old is ABSENT or old is None) and _is_changed_copy(change):
         return True
     stores, is_returned = _stores_into(change, functions)
+    if places.is_array(type(change.owner)):  # To send scratch space does no harm, but a stop does.
+        return not hooks.in_worker or any(store.is_given for store in stores)
     stores = [s for s in stores if s.constant is ABSENT or s.adds or is_same(s.constant, new)]
     is_entry = isinstance(change.owner, dict)
     if is_entry or change.path[-1] != places.WHOLE:
