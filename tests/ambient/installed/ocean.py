@@ -2,9 +2,7 @@
 
 import contextvars
 import functools
-import sys
 import threading
-import time
 
 import numpy as np
 import valve
@@ -42,7 +40,7 @@ _tracers, _hooks, _local = {}, [], threading.local()
 _units = contextvars.ContextVar("units", default=0)
 _model, _slotted, _depth = _Model(), _Slotted(), _make_closure()
 _slotted.tide = 0
-_log, _wind, _work = sys.stdout, np.zeros(2), np.zeros(2)
+_wind, _work = np.zeros(2), np.zeros(2)
 _is_ready, _grid, _areas, _runs, _serial = False, None, {}, 0, 0
 
 
@@ -129,11 +127,6 @@ def start(path, text):
     valve.engrave(text)
     with open(path, "a") as file:
         file.write(text)
-
-
-def smooth(values):
-    time.sleep(0.002)  # Tessel's threads go on meanwhile.
-    return values / 2
 
 
 def blow(speed):

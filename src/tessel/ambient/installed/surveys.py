@@ -152,7 +152,7 @@ def _fences(module_count: int) -> list[Any]:
 
 @functools.lru_cache(maxsize=1)
 def _own_classes(module_count: int) -> list[Any]:
-    """A library that holds `sys.stdout` leads to the session, which Tessel's threads change."""
+    """A hook, as in `catch_warnings`, leads to the session, which Tessel's threads change."""
     return [
         each
         for name, module in [*sys.modules.items()]
