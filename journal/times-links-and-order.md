@@ -18,11 +18,9 @@ An output was dated as it reached the disk, so it looked newer than a file that 
 times of all earlier calls. Moving the script's file forward was rejected: running tasks and loans know a file by its time.
 
 **Worse.** A job that is copied without its times runs again every task whose program or compiled library used a copied input. If a script writes files in
-its loop, outputs show the times of their calls. If both copies of an output *and* of its ticket are lost, and the task writes files from several threads
-or ranks, it is unlikely to give the same order again, and the job stops.
+its loop, outputs show the times of their calls.
 
-**Left open**, each with a script: the value of a pending file's time; change times; ties within one tick, where the text still decides whether to wait;
-a copy's time after a resume; and holes.
+[A later entry](true-times-and-holes.md) moved the ticket's note to the ledger, and has change times, ticks, copies and holes.
 
 ## Hard links between separate paths
 
@@ -48,8 +46,7 @@ differ, so other calls keep their fingerprints. `marshal` sorts the sets in code
 
 ## Limits
 
-An unsorted listing has no one line-by-line answer. A folder with the same files lists in the order of writing on tmpfs, and by a hash with a seed of the disk's
-own on ext4, so two sequential runs from the same files differ. Tessel's answer is one that a sequential run gives on the node's disk. The same holds for a set of
+An unsorted listing was first counted here, but a fix for it exists. There is no one line-by-line answer for a set of
 strings, whose order depends on a hash seed that Python draws at its start, and for one of objects, which depends on addresses.
 
 ## The cost

@@ -81,3 +81,27 @@ def test_files_have_times_in_program_order(run):
         print(*sorted("6543210", key=os.path.getmtime))
     """)
     assert printed == "0 1 2 3 4 5 6\n"
+
+
+def test_files_of_one_tick_are_in_order_for_the_script_and_its_tasks(run):
+    printed = run("""
+        import os, subprocess, time
+        from pathlib import Path
+        from tessel import ReadFile, WriteFile, barrier, task
+
+        @task
+        def save(path: WriteFile):
+            Path(path).touch()
+
+        def order(paths: list[ReadFile]):
+            return "".join(sorted(paths, key=lambda path: getattr(os.stat(path), "st_m" + "time")))
+
+        for own, first, second in "abc", "def", "ghi":
+            Path(own).touch()
+            save(first), save(second)
+        barrier()
+        print(order(names := list("ihgfedcba")), task(order)(names))
+        subprocess.run("true > j", shell=True)
+        print(order(["j", *names]))
+    """)
+    assert printed == "abcdefghi abcdefghi\nabcdefghij\n"

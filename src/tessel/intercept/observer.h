@@ -228,7 +228,7 @@ Record *record_at(long offset);
 long offset_of(const Record *record);
 
 typedef enum {
-    INODE, NAME, SIZE, BLOCK, DESCRIBED, APPENDS, NOTE, LISTENER, RULE, COUNTER, SCANNED
+    INODE, NAME, SIZE, BLOCK, DESCRIBED, APPENDS, NOTE, LISTENER, RULE, COUNTER, SCANNED, DATE
 } Topic;
 typedef struct {
     Topic topic;
@@ -252,6 +252,7 @@ typedef struct {
     uid_t user;
     int stores;
     char store[MAX_STORES][PATH_MAX]; /* The first is the run's folder. */
+    long dated_from[2];               /* For `true_times.c`: the earliest of each kind. */
 } Shared;
 extern Shared *shared;
 
@@ -328,6 +329,9 @@ long sight_of(const char *path, How how, bool is_tracked);
 /* leases.c */
 void secure_new_name(Call *call);
 void take_lease(const Call *call);
+
+/* true_times.c */
+void show_true_times(struct stat *status);
 
 /* own_calls.c */
 bool makes_own_calls(int file, bool is_program);

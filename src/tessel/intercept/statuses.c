@@ -7,6 +7,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
 #include <link.h>
 #include <sys/sysmacros.h>
@@ -36,9 +37,15 @@ void disguise(struct stat *status) {
         status->st_nlink = 1;
         status->st_ctim = status->st_mtim; /* Each link that another task gets would change it. */
     }
+    struct timespec finer; /* Than the node's disk keeps. */
+    if (!status->st_mtim.tv_nsec && is_on_nodes_disk(status) &&
+        find_shared_time(status->st_ino, &finer) && finer.tv_sec == status->st_mtim.tv_sec)
+        status->st_mtim = finer;
 }
 
 int tell_status(int result, struct stat *status, const void *caller) {
+    if (!result)
+        show_true_times(status);
     if (result || !is_viewing())
         return result;
     if ((uintptr_t)caller - pythons_start >= pythons_size && !S_ISDIR(status->st_mode))
@@ -48,20 +55,21 @@ int tell_status(int result, struct stat *status, const void *caller) {
 }
 
 int tell_extended_status(int result, struct statx *status, unsigned mask) {
-    if (result || !is_viewing())
+    if (result)
         return result;
     struct stat plain = {.st_dev = makedev(status->stx_dev_major, status->stx_dev_minor),
                          .st_ino = status->stx_ino,
                          .st_mode = status->stx_mode,
-                         .st_nlink = status->stx_nlink};
+                         .st_nlink = status->stx_nlink,
+                         .st_mtim = {status->stx_mtime.tv_sec, status->stx_mtime.tv_nsec},
+                         .st_ctim = {status->stx_ctime.tv_sec, status->stx_ctime.tv_nsec}};
     if (mask & (STATX_MTIME | STATX_CTIME))
         tell_status(0, &plain, NULL);
-    disguise(&plain);
-    if (plain.st_nlink != status->stx_nlink) {
-        status->stx_nlink = 1;
-        status->stx_mtime = (struct statx_timestamp){plain.st_mtim.tv_sec, plain.st_mtim.tv_nsec};
-        status->stx_ctime = status->stx_mtime;
-    }
+    else if (is_viewing())
+        disguise(&plain);
+    status->stx_nlink = plain.st_nlink;
+    status->stx_mtime = (struct statx_timestamp){plain.st_mtim.tv_sec, plain.st_mtim.tv_nsec};
+    status->stx_ctime = (struct statx_timestamp){plain.st_ctim.tv_sec, plain.st_ctim.tv_nsec};
     return 0;
 }
 

@@ -3,9 +3,8 @@
 Scripts pick the newest restart file by its time, but files reach the disk in any order. So one that
 comes after a later task's, or after one that the script wrote later, is dated just before that.
 
-Times come from the clock of the file system that the file goes to. One that keeps only whole
-seconds cannot show the order of tasks that ended together. If the user's code asks for times, each
-task gets a second of its own there, even in the future, and the script's own files come after them.
+Times come from the clock of the file system that the file goes to. That cannot show the order of
+files that came within one of its ticks, nor any order of change times. `true_times` has those.
 """
 
 import os
@@ -17,23 +16,25 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import cache
-from os import lstat, utime  # By name, because the ones in `os` get wrapped.
-from stat import S_ISREG
+from os import lstat  # By name, because the one in `os` gets wrapped.
+from stat import S_ISDIR, S_ISREG
 from typing import NamedTuple
 
-from tessel.ambient import variables
+from tessel.paths import true_times
 from tessel.paths.hooks import unwatched
 from tessel.paths.merge import are_same
 from tessel.paths.probes import exists
 from tessel.system import clocks
-from tessel.trees.tree import FRESH, Tree
+from tessel.trees.tree import FRESH, Stamp, Tree
 from tessel.values import origin
 
 _STEP_NS = 1000  # For each version. A float of seconds can just show it, and no call is quicker.
 _LOCAL = -1  # In place of a device, for all whose clocks are fine and agree with this machine's.
 _USUAL_RANKS = 16  # Times for each version, if there is room, before its files are known.
 _TICK_NS = 10**7
-_OPEN_AT_ONCE = 16  # How many of the script's latest files may still be growing.
+_OPEN_AT_ONCE = 16  # How many files the script's threads may be about to open.
+_ROOM_NS = 100 * _STEP_NS  # For the calls between two writes, where a clock shows nothing of it.
+_DOUBT_NS = 5 * _TICK_NS  # Of another machine's clock.
 
 
 class _Timeline:
@@ -77,7 +78,7 @@ class Lineup(NamedTuple):
 
     version: int
     first: int  #: Those before it were on disk at its path.
-    span_of: Callable[[int], range] | None  #: None if most versions have no times of their own.
+    span_of: Callable[[int], range]
 
 
 class Dates:
@@ -86,22 +87,21 @@ class Dates:
         self._clocks: dict[int, tuple[int, int]] = {}  # By device: its lead, and its resolution.
         self._timelines = {_LOCAL: _Timeline()}  # By device.
         self._of_folder: dict[str, _Timeline] = {}  # For the paths of the latest `reach`.
-        self._ahead: tuple[_Timeline, int] | None = None  # One that is, and its resolution.
-        self._own: deque[tuple[str, int]] = deque(maxlen=_OPEN_AT_ONCE)
+        # The script's latest files: each with its timeline, its time, and the least that is new.
+        self._own: deque[tuple[str, _Timeline, int, int]] = deque(maxlen=_OPEN_AT_ONCE)
+        self._wrote_at = 0  # The last version before the script's latest write.
 
-    def reach(self, tickets: Mapping[str, int], pending: Iterable[int], ranks: int) -> None:
+    def reach(self, tickets: Mapping[str, int], ranks: int) -> None:
         """These tasks' paths are about to be published. A tree may need `ranks` times."""
         self.date_own_files()
         places = {folder: _locate(folder) for folder in set(map(os.path.dirname, tickets))}
-        last, waiting = max(tickets.values()), None
+        last = max(tickets.values())
         for device, folder in dict(places.values()).items():
             timeline, (now, resolution, _) = self._read_clock(device, folder)
-            if resolution > _STEP_NS and variables.is_watched(variables.TIMES):
-                waiting = waiting or sorted({ticket for ticket in pending if ticket <= last})
-                for ticket in waiting[bisect_left(waiting, timeline.tickets[-1] + 1) :]:
-                    first = max(timeline.times[-1] + resolution, now)
-                    timeline.add(ticket, first + resolution * (ranks - 1), resolution * ranks)
-                self._ahead = timeline, resolution
+            if resolution > _STEP_NS:  # A time just before the present would lose a whole tick.
+                steps = max(0, last - timeline.tickets[-1])
+                timeline.add(0, now, _STEP_NS)
+                now = timeline.times[-1] + steps * ranks * _STEP_NS
             timeline.reach(last, ranks, now)
         local = self._timelines[_LOCAL]
         self._of_folder = {
@@ -113,9 +113,7 @@ class Dates:
         return self._of_folder[os.path.dirname(path)].of(ticket)
 
     def lineup(self, path: str, version: int, first: int) -> Lineup:
-        timeline = self._of_folder[os.path.dirname(path)]
-        is_ahead = self._ahead and self._ahead[0] is timeline
-        return Lineup(version, first, None if is_ahead else timeline.of)
+        return Lineup(version, first, self._of_folder[os.path.dirname(path)].of)
 
     def versions_at(self, path: str, times: Iterable[int]) -> dict[int, int]:
         """Return those of a path's times that are from this run, each with the version before."""
@@ -127,42 +125,66 @@ class Dates:
 
     def saw_write(self, path: str) -> None:
         """The script is about to write a file, which must not seem older than tasks' files."""
-        self._reach_script(os.path.dirname(path))
-        if self._ahead:
-            timeline, resolution = self._ahead
-            timeline.add(timeline.tickets[-1], timeline.times[-1] + resolution, resolution)
-            self._own.append((path, timeline.times[-1]))
+        last, (device, folder) = self._next_ticket() - 1, _locate(os.path.dirname(path) or "/")
+        if device not in self._clocks:
+            self._read_clock(device, folder)
+        if (timeline := self._timelines.get(device)) is None:
+            return
+        tick, (lead, resolution) = self._tick(device), self._clocks[device]
+        follows_call, self._wrote_at = last > self._wrote_at, last
+        if lead and timeline.times[-1] < tick:
+            timeline.add(0, tick, _STEP_NS)  # A file that was not seen may be of this long tick.
+        if timeline.times[-1] < tick:
+            now = tick
+        elif follows_call or timeline.times[-1] > tick:
+            now = timeline.times[-1] + _ROOM_NS if lead else time.time_ns()
+        else:
+            if lead:  # The file may show that the next tick has begun.
+                self._own.append((path, timeline, tick, tick))
+            return
+        timeline.reach(last, 1, now - _STEP_NS)
+        timeline.add(last, now, _STEP_NS)
+        if follows_call or timeline.times[-1] > tick or lead:
+            least = tick - (max(resolution, _DOUBT_NS) if lead else 0)
+            self._own.append((path, timeline, timeline.times[-1], least))
 
     def date_own_files(self) -> None:
         """Something may be about to look at their times. Those that the script set stay."""
-        for path, when in self._own.copy() if self._own else ():
-            with suppress(OSError):
-                status = lstat(path)
-                if status.st_ctime_ns == status.st_mtime_ns < when and S_ISREG(status.st_mode):
-                    utime(path, ns=(when, when))
+        for row in self._own.copy() if self._own else ():
+            path, timeline, when, least = row
+            with suppress(OSError, ValueError):  # Another thread may have taken the row.
+                if (status := lstat(path)).st_ctime_ns < least:
+                    continue
+                self._own.remove(row)
+                if status.st_ctime_ns > timeline.times[-1]:
+                    timeline.add(0, status.st_ctime_ns, _STEP_NS)
+                true_times.give(status, when := max(when, status.st_ctime_ns), is_change=True)
+                if status.st_ctime_ns == status.st_mtime_ns:
+                    true_times.give(status, when, is_change=False)
 
-    def _reach_script(self, folder: str) -> None:
-        """Put all calls so far before the present, and all others after it."""
-        last, (device, folder) = self._next_ticket() - 1, _locate(folder or "/")
-        if device not in self._clocks:
-            now, resolution, is_local = self._read_clock(device, folder)[1]
-            self._clocks[device] = 0 if is_local else now - time.time_ns(), resolution
+    def before_program(self) -> None:
+        """Its files get the disk's times, so wait until those are later than all given out."""
+        self.date_own_files()
+        for device, (_, resolution) in self._clocks.copy().items():
+            if timeline := self._timelines.get(device):
+                until = min(timeline.times[-1], self._tick(device) + 2 * max(resolution, _TICK_NS))
+                while self._tick(device) < until:
+                    time.sleep(0.001)
+
+    def _tick(self, device: int) -> int:
+        """Return the time that a file would get now, or a little less."""
         lead, resolution = self._clocks[device]
-        is_asked = variables.is_watched(variables.TIMES)
-        if (timeline := self._timelines.get(device)) and not (is_asked and resolution > _STEP_NS):
-            now = time.time_ns()
-            while is_asked and last > timeline.tickets[-1] and clocks.local().now_ns <= now:
-                time.sleep(0.0005)  # Its last file may be of this tick.
-            timeline.reach(last, 1, clocks.local().now_ns + lead - _STEP_NS)
-            if timeline.times[-1] < (now := clocks.local().now_ns + lead):
-                timeline.add(last, now, _STEP_NS)
+        return (clocks.local().now_ns + lead) // resolution * resolution
 
     def _read_clock(self, device: int, folder: str) -> tuple[_Timeline, clocks.Reading]:
         local = self._timelines[_LOCAL]
         try:
             reading = clocks.read(folder)
         except OSError:  # Its files can be changed, but none can be added.
+            self._clocks.setdefault(device, (0, 1))
             return self._timelines.get(device, local), clocks.local()
+        lead = 0 if reading.is_local else reading.now_ns - clocks.local().now_ns
+        self._clocks[device] = lead, reading.resolution_ns
         is_local = reading.is_local and reading.resolution_ns <= _STEP_NS
         return self._timelines.setdefault(device, local if is_local else _Timeline()), reading
 
@@ -192,31 +214,66 @@ def last_rank(content: Tree) -> int:
     return len({(each.age, each.later) for each in (FRESH, *content.stamps.values())})
 
 
-def times_in(
-    content: Tree, span: range, lineup: Lineup | None, staged: str, old: str
-) -> dict[str, int]:
-    """Return each file's time, for a tree at `staged` that is to replace the one at `old`."""
+def _planned(content: Tree, span: range, lineup: Lineup | None) -> dict[str, tuple[Stamp, int]]:
+    """Return each file's stamp, and its time unless the disk has it already."""
     files = (name for name, mode, _ in content.items if S_ISREG(mode))
     stamps = {name: content.stamps.get(name, FRESH) for name in files}
     moments = sorted({(stamp.age, stamp.later) for stamp in stamps.values()})
-    version, first, span_of = lineup or (0, 0, None)
+    version, _, span_of = lineup or (0, 0, None)
     if span_of and all(age < version for age, _ in moments):  # An edit can have taken calls away.
         latest = dict(moments)
         made_up = {(a, b): _part(span_of(version - a), b, latest[a] + 1) for a, b in moments}
     else:
         made_up = {moment: _part(span, at, len(moments)) for at, moment in enumerate(moments)}
-    times = {}
-    for name, stamp in stamps.items():
+    return {
+        name: (stamp, made_up[stamp.age, stamp.later] if stamp.time_ns is None else stamp.time_ns)
+        for name, stamp in stamps.items()
+    }
+
+
+def times_in(
+    content: Tree, span: range, lineup: Lineup | None, staged: str, old: str
+) -> dict[str, int]:
+    """Return each file's time, for a tree at `staged` that is to replace the one at `old`."""
+    times, (version, first, _) = {}, lineup or (0, 0, None)
+    for name, (stamp, when) in _planned(content, span, lineup).items():
         was_there = not stamp.is_fresh and version - stamp.age < first and exists(old + name)
         if (was_there and are_same(staged + name, old + name)) or (
             not stamp.is_written and exists(old + name)
         ):
             times[name] = lstat(old + name).st_mtime_ns
         else:
-            times[name] = (
-                made_up[stamp.age, stamp.later] if stamp.time_ns is None else stamp.time_ns
-            )
+            times[name] = when
     return times
+
+
+def show_tree(path: str, content: Tree, span: range, lineup: Lineup | None, ticket: int) -> None:
+    """Give a task's output, which has just reached the disk, its `true_times`."""
+    began = lineup.span_of(min(ticket, lineup.version)).start if lineup else span.start
+    folders: dict[str, int] = {}
+    for name, (stamp, when) in _planned(content, span, lineup).items():
+        is_copy = stamp.time_ns is not None or (stamp.is_fresh and when < began)
+        changed_ns, folder = span[-1] if is_copy else when, name.rpartition("/")[0]
+        if stamp.is_written and show_file(path + name, when, changed_ns) and name:
+            folders[folder] = max(changed_ns, folders.get(folder, 0))
+    is_new = all(stamp.is_fresh and stamp.is_written for stamp in content.stamps.values())
+    for name, mode, _ in content.items:
+        if S_ISDIR(mode) and (when := folders.get(name, span[-1] * is_new)):
+            with suppress(OSError):
+                true_times.give(status := lstat(path + name), when, is_change=True)
+                if content.stamps.get(name, FRESH).time_ns is None:
+                    true_times.give(status, when, is_change=False)
+
+
+def show_file(path: str, when: int, changed_ns: int) -> bool:
+    """The same for one file. Return False if the disk has kept another time than `when`."""
+    with suppress(OSError):
+        found = (status := lstat(path)).st_mtime_ns
+        if when == found or (0 < when - found < 2 * 10**9 and not found % 10**9):
+            true_times.give(status, when, is_change=False)
+            true_times.give(status, changed_ns, is_change=True)
+            return True
+    return False
 
 
 def _part(span: range, later: int, count: int) -> int:

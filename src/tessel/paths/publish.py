@@ -4,7 +4,7 @@ That has two halves. Putting a path on disk may be done early: see `tessel.paths
 Taking it out of the table is done only where the script asks, so it is the same in every run.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import ExitStack, nullcontext
 from functools import partial
 from os import lstat  # By name, because the one in `os` gets wrapped.
@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from tessel.client.link import Link, Value
 from tessel.paths.attributes import give_attributes
-from tessel.paths.dates import Dates, last_rank
+from tessel.paths.dates import Dates, last_rank, show_tree
 from tessel.paths.disk import Disk
 from tessel.paths.history import History
 from tessel.paths.merge import changed_meanwhile
@@ -78,6 +78,7 @@ class Publisher:
         #: For a path that had a file on disk, the ticket and line of the first task to write it.
         self.overwriting: dict[str, tuple[int, str]] = {}
         self.dates = Dates(lambda: link.next_ticket)
+        snapshots.before_times = self.dates.date_own_files
         self.fetched_bytes = 0  #: Of the versions that were not staged.
         # The disk's lock guards these two.
         self._shown: dict[str, _Shown] = {}
@@ -323,7 +324,7 @@ class Publisher:
         ranks = max(last_rank(content) for _, contents in placed for content in contents)
         lendable = []
         with disk.publishing(has_asked=is_ahead):
-            self.dates.reach(versions, self._versions(), ranks)
+            self.dates.reach(versions, ranks)
             layers = {group[0].path: self._layers(group, contents) for group, contents in placed}
             for one in {top.rpartition("/")[0]: top for top in layers}.values() if is_ahead else ():
                 disk.expect_ahead(one)
@@ -384,12 +385,10 @@ class Publisher:
                 disk.make_folders(each.path.rpartition("/")[0])
         files = disk.written_in(top) if is_ahead else []
         for each, layer in zip(group, layers, strict=True):
+            if layer.span:
+                show_tree(each.path, layer.content, layer.span, layer.lineup, each.ticket)
             self._shown[each.path] = _Shown(checksum_of(layer.content), tuple(files))
             files = []
-
-    def _versions(self) -> Iterator[int]:
-        for entry in list(self._table.entries.values()):
-            yield entry.version
 
     def _take_out(self, group: Group) -> None:
         """The script now knows that the group is on disk, unless it is spoiled."""

@@ -12,7 +12,7 @@ from os import lstat
 from stat import S_ISDIR, S_ISLNK, S_ISREG
 
 from tessel.client.link import Link
-from tessel.paths import databases, hooks
+from tessel.paths import databases, hooks, true_times
 from tessel.paths.disk import Disk
 from tessel.paths.loans import may_lend
 from tessel.paths.probes import exists, refuse_placeholder
@@ -74,8 +74,10 @@ def _outward_links(path: str, packed: tree.Packed) -> tuple[str, ...]:
 
 def _times(path: str, signature: tree.Signature) -> DiskTimes:
     folders = {item[0]: status_of(path + item[0]) for item in signature if S_ISDIR(item[1])}
-    times = {item[0]: item[3] for item in signature if item[0] not in folders}
-    times |= {name: status.st_mtime_ns for name, status in folders.items() if status}
+    device = top.st_dev if (top := status_of(path)) else 0
+    files = (item for item in signature if item[0] not in folders)
+    times = {item[0]: true_times.modified(device, item[5], item[3]) for item in files}
+    times |= {name: true_times.of(s, is_change=False) for name, s in folders.items() if s}
     return DiskTimes(path, times, set(folders))
 
 
@@ -93,6 +95,7 @@ class Snapshots:
         self.known: dict[str, _Snapshot] = {}
         #: Inodes of files that the script has mapped: writing to those need not change their times.
         self.mapped: set[int] = set()
+        self.before_times: Callable[[], None] = lambda: None  #: Called before any are read.
         self.met_database = False  #: Set when one that has connections may have been opened.
 
     def unchanged_file(self, path: str) -> int | None:

@@ -326,5 +326,5 @@ class Watcher:
         with self._lock:
             self._publisher.publish([p for p in self._table.entries if not p.startswith(root)])
         self._ahead.before_change()
-        self._publisher.dates.date_own_files()
+        self._publisher.dates.before_program()
         self._names.forget()

@@ -1,21 +1,19 @@
 #: Wrong answers
-#: `getctime` does not give the order in which tasks wrote their files. Use `getmtime`.
+#: A task does not see its files' real change times. After the run, and for a task's programs, those are not in program order. Use `getmtime`.
 #: Shows: another stdout: exit status 0
-"""The later of two outputs reaches the disk first."""
+"""A task and the script ask a program for the change time of one file."""
 
-import os
+import subprocess
 import time
 from pathlib import Path
 
-from tessel import WriteFile, task
+from tessel import ReadFile, task
 
 
-@task
-def write(path: WriteFile, seconds):
-    Path(path).write_text("1990")
-    time.sleep(seconds)
+def changed(path: ReadFile):
+    return subprocess.check_output(["stat", "-c", "%z", path])
 
 
-write("a", 3)
-write("b", 0)
-print(sorted("ba", key=os.path.getctime))
+Path("namelist").touch()
+time.sleep(1.1)
+print(task(changed)("namelist") == changed("namelist"))

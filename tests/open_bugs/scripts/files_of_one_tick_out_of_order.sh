@@ -1,6 +1,6 @@
 #: Wrong answers
-#: Files of tasks and of the script that are written within one tick of the disk's clock, a second on Lustre, may not be dated in program
-#: order. They are if your code has `getmtime`, `st_mtime` or `ls -t`.
+#: Outputs that reach the disk together have times only microseconds apart. Lustre keeps whole seconds, so there they are equal after the run,
+#: in the script's copies of them, and for a task that does not declare them. Number the files.
 #: Shows: FAULT: outputs have equal times
 # On a disk that keeps whole seconds, twelve tasks take over a second each. Line by line, their outputs have twelve times.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

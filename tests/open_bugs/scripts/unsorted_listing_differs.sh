@@ -1,5 +1,5 @@
-#: Proven limits
-#: An unsorted `os.listdir` or `glob` has its disk's order, so it differs between two disks line by line too. Sort it.
+#: Wrong answers
+#: In a task, an unsorted `os.listdir` or `glob` of a declared folder has the order of the node's disk, and not of the script's. Sort it.
 #: Shows: FAULT: the task listed
 # The job's folder is in memory, where a listing goes by the order of writing. Line by line there, the task lists as the script does.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

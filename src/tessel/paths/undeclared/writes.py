@@ -10,7 +10,7 @@ from stat import S_IMODE, S_IWUSR
 from typing import NamedTuple
 
 from tessel.client.link import JobStopped
-from tessel.paths.dates import Dates
+from tessel.paths.dates import Dates, show_file
 from tessel.paths.disk import Disk
 from tessel.paths.merge import is_folder
 from tessel.paths.names import Names, shown
@@ -75,7 +75,7 @@ class Writes:
             self._refuse_if_overtaken(step)
         tickets = {step.write.path: step.report.ticket for step in steps}
         self._ranks = 1 + max(step.later for step in steps)
-        self._dates.reach(tickets, [step.report.ticket for step in steps], self._ranks)
+        self._dates.reach(tickets, self._ranks)
         modes = self._folder_modes(steps)
         around = self._protected.intersection(os.path.dirname(step.write.path) for step in steps)
         with self._disk.publishing():
@@ -208,9 +208,11 @@ class Writes:
                 folder = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tessel-"))
                 content = _joined(path, step.contents, f"{folder}/file")
             span, when = self._dates.of(path, ticket), step.write.mtime_ns
-            when = span[-1] - len(span) * step.later // self._ranks if when is None else when
+            changed_ns = span[-1] - len(span) * step.later // self._ranks
+            when = changed_ns if when is None else when
             span = range(when, when + 1)
             self._disk.publish(path, [Layer("", content, span)], guarded=status is None)
+        show_file(path, when, changed_ns)
         self._past.saw_task_write(path)
         if is_same and touches(step.write) and (look := self._looks.asked_after(path, ticket)):
             raise self._too_early(step, path, f"used it at {look.line}")

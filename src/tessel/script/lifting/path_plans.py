@@ -4,7 +4,6 @@ import os
 from pathlib import PosixPath
 from typing import Any, NamedTuple
 
-from tessel.ambient import variables
 from tessel.paths import hooks
 from tessel.paths.names import is_within, parents
 from tessel.paths.operands import (
@@ -97,9 +96,6 @@ class Planner:
         """Plan an operation from one path to another."""
         deed, result = row.deed, plain(given)
         is_moved = deed in (Deed.RENAME, Deed.MOVE)
-        keeps_times = is_moved or deed is Deed.COPY_TREE or row.name.endswith("copy2")
-        if keeps_times and variables.is_watched(variables.TIMES):
-            return None
         mode = WRITE
         if deed in (Deed.MOVE, Deed.COPY) and target.kind == FOLDER:
             result = os.path.join(target.spelling, os.path.basename(source.spelling.rstrip("/")))

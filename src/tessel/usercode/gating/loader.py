@@ -15,7 +15,7 @@ from collections.abc import Collection, Sequence
 from types import CodeType, FrameType
 from typing import Any
 
-from tessel.ambient import variables, workdir
+from tessel.ambient import workdir
 from tessel.objects.renaming.pointers import watch_dicts
 from tessel.paths.hooks import unwatched
 from tessel.script.ambient.installed import hooks as library_hooks
@@ -29,7 +29,6 @@ from tessel.usercode.gating import (
     originals,
     sources,
 )
-from tessel.usercode.gating.path_flow import asks_times
 from tessel.usercode.gating.rewrite import rewrite
 from tessel.usercode.gating.syntax import NAME, hook_name, imported_names
 from tessel.values import after_import, hooks
@@ -204,8 +203,6 @@ def _survey(module_count: int) -> tuple[list[str], list[str]]:
     watched = {name for file in files for name in sources.variables_set_in_functions(file)}
     if any(map(sources.moves_in_functions, files)):
         watched.add(workdir.NAME)
-    if any(map(asks_times, files)):
-        watched.add(variables.TIMES)
     return libraries, sorted(watched)
 
 

@@ -58,12 +58,6 @@ _OTHER_PERMITTING = re.compile(r"""\b(umask\s*\(?\s*['"]?0|chmod\b.*\b0o?[46][04
 _SHELL_COMMENT = re.compile(r"^\s*#.*", re.MULTILINE)
 _PERMITTING, _MAKING = words("chmod lchmod copymode"), words("mkdir makedirs touch")
 _PRIVATE_MAKING = words("umask fchmod")
-_TIMES = words("getmtime st_mtime st_mtime_ns")
-#: Shell commands that go by files' times.
-_BY_TIME = re.compile(
-    r"\bls( +-\w+)* +(-[a-zA-Z]*t|--sort=time)| -(newer|nt|ot|mmin|mtime) |%T@|\bstat .*%[Yy]"
-    r"""|['"]ls['"], *(['"]-\w+['"], *)*['"]-[a-zA-Z]*t|['"]-newer['"]"""
-)
 _STARTING = words("subprocess system popen Popen check_output check_call getoutput")
 
 
@@ -307,17 +301,6 @@ def only_looks(call: ast.Call, names: Names) -> bool:
     if name in _OPENING:
         return all(getattr(mode, "value", None) in _READ_MODES for mode in modes_of(call, names))
     return name in _ASKING | _READING | LISTING or name.startswith(("read", "load", "open_"))
-
-
-def asks_times(file: str) -> bool:
-    return any(word in sources.text_of(file) for word in _TIMES) or _commands_ask_times(file)
-
-
-@sources.of_text
-def _commands_ask_times(file: str) -> bool:
-    """Look in the user's code, and in the shell scripts that it names."""
-    text = sources.text_of(file)
-    return any(map(_BY_TIME.search, (text, *_scripts_in(text))))
 
 
 def _files_of(code: CodeType) -> set[str]:

@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 from functools import cache
 from typing import NamedTuple
 
-from tessel.ambient import variables
 from tessel.system import clocks
 from tessel.worker.files.view import View
 
@@ -53,6 +52,7 @@ class Dating:
 
     def __init__(self, view: View) -> None:
         self._view = view
+        view.statuses.finer.clear()
         self._ahead_ns, self._resolution_ns = _clock(view.root)
         self._tick_ns = max(_TICK_NS, self._resolution_ns)
         self._began_ns = self._now()
@@ -69,9 +69,9 @@ class Dating:
             tree.origins[(when - when % self._resolution_ns) / 10**9] = origin
             if isinstance(origin, tuple):
                 tree.ends[origin] = made_up[origin]
-            if is_shared:
+            if is_shared or when % self._resolution_ns:
                 self._view.statuses.share(path, when)
-            else:
+            if not is_shared:
                 os.utime(path, ns=(when, when), follow_symlinks=False)
                 self._view.canary.saw(when, path)
         for tree in (each for each in self.trees if len(each.ends) > 2):
@@ -96,14 +96,12 @@ class Dating:
         return clocks.local().now_ns + self._ahead_ns
 
     def _make_past(self, when: int) -> int:
-        """A write must change a file's time, so wait for the clock, or if that is slow, go back."""
+        """A write must change a file's time, so wait for the clock."""
         if self._is_exact:
             while 0 <= when - self._began_ns < self._tick_ns:
                 time.sleep(0.0005)
                 self._began_ns = self._now()
         elif abs(when - self._began_ns) < self._tick_ns:
-            if not variables.is_watched(variables.TIMES):
-                return self._began_ns - self._tick_ns
             time.sleep((when - self._began_ns + self._tick_ns) / 10**9)
             self._began_ns = self._now()
         return when

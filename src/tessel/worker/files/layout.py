@@ -9,7 +9,7 @@ import marshal
 import os
 import posix
 from collections.abc import Iterator
-from functools import lru_cache
+from functools import cache, lru_cache
 from pathlib import Path, PurePath
 from stat import S_IFREG, S_IWUSR
 from typing import Any
@@ -224,6 +224,9 @@ class Layout:
             self._date(may_keep=False)
         for use in uses:
             self._take_census(use, root + use.real)
+        self._view.statuses.inputs = cache(
+            lambda: {(i[5], i[4]) for use in uses for i in use.catalog.census.items.values()}
+        )
         self.moves = [Moves(root, path) for path in sorted(self._open)]
         for read, written, name, *inner in () if self.is_nested else self._twins:
             self._join(uses[read], root + uses[written].real + name, *inner)

@@ -8,7 +8,7 @@ import ctypes
 import enum
 import os
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from stat import ST_INO, ST_MTIME
 from typing import Any
 
@@ -32,6 +32,9 @@ class Statuses:
         self._ask, self._share = self._library.tessel_view_ask, self._library.tessel_view_share
         self._ask.argtypes = ctypes.c_uint64, ctypes.c_uint
         self._share.argtypes = ctypes.c_char_p, ctypes.c_int64, ctypes.c_int64
+        #: Returns the inode and the change time of each file that the call was given.
+        self.inputs: Callable[[], Container[tuple[int, int]]] = set
+        self.finer: dict[int, int] = {}  #: By inode: inputs' times that the disk cannot hold.
         self.sources: set[int] = set()  #: Real times that the call may have copied.
         self.kept: set[int] = set()  #: The real times that its outputs have.
 
@@ -49,7 +52,8 @@ class Statuses:
 
     def share(self, private: str, time_ns: int) -> None:
         """Show a link to one of the store's files as a file of the call's own."""
-        self._share(b"%d" % os.stat(private).st_ino, *divmod(time_ns, 10**9))
+        self.finer[inode := os.lstat(private).st_ino] = time_ns
+        self._share(b"%d" % inode, *divmod(time_ns, 10**9))
 
     def opening(self, path: str) -> int:
         """Return a number that is greater for a declared file that the call opened later."""
@@ -57,8 +61,25 @@ class Statuses:
 
     def watch_python(self) -> None:
         cls: Any = os.stat_result
+        real = {field: getattr(cls, field).__get__ for field in _FIELDS}
+
+        def getter(field: str) -> Callable[[Any], Any]:
+            def get(status: Any) -> Any:
+                if not self._hear(status):
+                    return real[field](status)
+                # An input's own change time only says when it was laid out.
+                key = status.st_ino, real["st_ctime_ns"](status)
+                if "ctime" in field and key not in self.inputs():
+                    return real[field](status)
+                seconds, rest = divmod(when := self.finer.get(status.st_ino, 0), 10**9)
+                if rest and real["st_mtime_ns"](status) == when - rest:
+                    return when if field.endswith("_ns") else seconds + rest * 1e-9
+                return real[field.replace("ctime", "mtime")](status)
+
+            return get
+
         for field in _FIELDS:
-            setattr(cls, field, property(self._hearing(getattr(cls, field).__get__)))
+            setattr(cls, field, property(getter(field)))
         for method in _OF_ALL_FIELDS:
             setattr(cls, method, self._hearing(getattr(cls, method)))
 
@@ -77,9 +98,11 @@ class Statuses:
 
         return call
 
-    def _hear(self, status: Any) -> None:
+    def _hear(self, status: Any) -> bool:
+        """Return whether it is the task that asks."""
         caller = sys._getframe(1).f_back
         module = str(caller.f_globals.get("__name__")) if caller else ""
         if not module.startswith(_TOOLING):
             is_copy = module == "shutil"  # That shows only if it is `kept`.
             self._ask(tuple.__getitem__(status, ST_INO), Asking.MAYBE if is_copy else Asking.SURE)
+        return not module.startswith(_TOOLING)
