@@ -1,8 +1,10 @@
 """Ensembles that leave something in caches, but do not depend on it, stay parallel."""
 
+from pathlib import Path
+
 import pytest
 
-from tests.support.cases import with_imports
+from tests.support.cases import read_table, with_imports
 from tests.support.scripts import SCRIPT, assert_same, run_with_oracle
 
 MEMBERS = 12
@@ -16,6 +18,9 @@ class Grid:
     @functools.cached_property
     def work(self):
         return np.zeros(96)
+    @functools.cached_property
+    def blank(self):
+        return np.empty(96)
     def area(self, row):
         return self._areas.setdefault(row, np.cos(row))
     def table(self):
@@ -79,6 +84,27 @@ print([member(m) for m in range({members})], shared().table()[3])
 def test_it_needs_few_trials(name, cluster, tmp_path):
     expression, most_trials = ENSEMBLES[name]
     assert run(expression, cluster, tmp_path).count("ran\n") <= MEMBERS + most_trials
+
+
+def test_a_work_array_may_begin_with_any_bytes(cluster, tmp_path):
+    run("fill(GRID.blank, m)", cluster, tmp_path)
+
+
+PROPERTIES = read_table(Path(__file__).with_name("cases") / "properties.txt")
+STOPPED = {case.name: case.files for case in PROPERTIES if case.marked("stops here")}
+
+
+@pytest.mark.parametrize("name", STOPPED)
+def test_the_same_command_finishes_after_fills_have_differed(name, cluster, tmp_path):
+    expected, stopped = run_with_oracle(cluster.runner, tmp_path, STOPPED[name])
+    assert "Run the same command again" in stopped.stderr
+    again = cluster.runner.run(tmp_path / "work")
+    if "a-task-empties-it" in name:  # That task now has something to empty, and only reads.
+        assert "Declare it ReadWrite" in again.stderr
+        script = tmp_path / "work" / SCRIPT
+        script.write_text(script.read_text().replace("reset(grid):", "reset(grid: ReadWrite):"))
+        again = cluster.runner.run(tmp_path / "work")
+    assert (again.status, again.stdout) == (0, expected.stdout), str(again)
 
 
 def test_a_call_that_returns_to_an_earlier_calls_entry_finds_it(cluster, tmp_path):

@@ -24,7 +24,8 @@ def describe(value: Any) -> Made | None:
         return Ref(0) if name else None
 
     with contextlib.suppress(Exception):  # A property may keep anything.
-        return Made(codec.fingerprint(value, refer), names)
+        layout = f"{value.shape}{value.dtype.str}" if type(value) is np.ndarray else ""
+        return Made(codec.fingerprint(value, refer), names, layout=layout)
     return None
 
 

@@ -127,6 +127,10 @@ class Made(msgspec.Struct, array_like=True):
     digest: int
     names: list[str]  #: Of the script's objects in it.
     piece: Piece | None = None  #: The value, if it is small and a copy would do.
+    layout: str = ""  #: An array's shape and type.
+
+    def is_array_like(self, other: "Made") -> bool:
+        return bool(self.layout) and self.layout == other.layout
 
     def is_like(self, other: "Made") -> bool:
         return (self.digest, self.names) == (other.digest, other.names)

@@ -1,7 +1,7 @@
 #: Correct scripts that are refused
-#: Only tasks have filled a `cached_property`, and the script then changes what it is made from. If
-#: the value is not a small constant, array, list or dict, the job stops, and the same command then
-#: runs those tasks in the script. Use the property once in the script first.
+#: Only tasks have filled a `cached_property`, and the script then changes what it is made from, or
+#: its value is small and differs at each fill. The job stops, and the same command then runs those
+#: tasks in the script. Use the property once in the script first.
 #: Shows: Run the same command again
 """The script changes an object after a task has filled its property with a long list."""
 

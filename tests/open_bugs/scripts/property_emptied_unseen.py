@@ -1,6 +1,7 @@
 #: Wrong answers
-#: A `cached_property` that only tasks have filled keeps its value if a library empties it, or a
-#: reading task that does not then use it. Empty it in the script, with `del`.
+#: A `cached_property` that only tasks have filled still counts as filled if a library empties it,
+#: or a reading task that does not then use it. `vars` lists it, its next fill prints nothing, and
+#: an array that tasks change keeps its cells. Empty it in the script, with `del`.
 #: Shows: another stdout: exit status 0
 """One task fills a property, and another empties it."""
 
@@ -30,5 +31,4 @@ def reset(grid):
 grid = Grid()
 first = run(grid)
 reset(grid)
-grid.n = 4
-print(first, run(grid))
+print(first, sorted(vars(grid)))

@@ -37,6 +37,8 @@ class Entries:
         self._opened: object = None
         #: Values that stand for lost ones, which the script may only delete: each with its owner.
         self._stand_ins: dict[Variable, tuple[Any, Any]] = {}
+        #: It must also delete these, which may have been emptied unseen: owners and attributes.
+        self._doubtful: dict[Variable, tuple[Any, str]] = {}
 
     def note_call(self, ticket: int, encoder: Encoder) -> None:
         if not (hooks.has_sent_properties or caches.are_reached()):
@@ -51,6 +53,10 @@ class Entries:
         stand_ins, self._stand_ins = self._stand_ins, {}
         for variable, (owner, value) in stand_ins.items():
             if any(each is value for each in reducers.attributes(owner).values()):
+                raise self._refusal(variable)
+        doubtful, self._doubtful = self._doubtful, {}
+        for variable, (owner, attribute) in doubtful.items():
+            if attribute in vars(owner):
                 raise self._refusal(variable)
 
     def _refusal(self, variable: Variable) -> BaseException:
@@ -96,10 +102,16 @@ class Entries:
         firsts.catch_up(self._link.settled)
         is_awaited = self._judge.objects.last_call[id(owner)] >= self._link.settled
         is_compared = firsts.stands(variable) or (is_awaited and not firsts.is_ending(variable))
+        self._doubtful.pop(variable, None)
         value = compute()
         if is_compared and (own := made.describe(value)):
             firsts.note(variable, own)
             if (first := firsts.other_than(variable, own)) and first.piece:
+                if not (variable.holder in self._judge.writers and first.is_array_like(own)):
+                    if self._opened is not owner:
+                        del vars(owner)[attribute]
+                        raise self._refusal(variable)
+                    self._doubtful[variable] = owner, attribute
                 entry = Entry.made_by(variable, Entry.with_result(FRESH, first.piece))
                 value = entry and entry.result
             elif first:

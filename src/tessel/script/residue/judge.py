@@ -489,13 +489,20 @@ class Judge:
         return False
 
     def _agrees_with_firsts(self, line: _Line, run: _Run) -> bool:
-        """If a call has filled a property otherwise than the first did, it runs again."""
+        """Stop if a call has filled a property otherwise than the first did.
+
+        Either value may be the right one, since the property may have been emptied unseen. But a
+        work array begins with any bytes, so its call runs again with the first's.
+        """
         firsts, (ticket, last) = self.firsts, self._doubted
         for variable, made in run.left.made.items():
             if Entry.is_made_elsewhere(run.start.get(variable, FRESH)):  # It has deleted that.
                 firsts.replace(variable, made)
             if (first := firsts.other_than(variable, made)) is None:
                 continue
+            is_changed = variable.holder in self.writers or variable in run.left.changes
+            if first.piece and not (is_changed and first.is_array_like(made)):
+                raise self.refusal([self._sites.by_number[run.report.site]], variable)
             if first.piece and (value := self.state.get(variable, FRESH)).pieces is not None:
                 self.state[variable] = Entry.with_result(value, first.piece)
                 firsts.given.add(variable)
