@@ -60,11 +60,14 @@ def _report(
 ) -> None:
     # The hook outlives this module's globals, at the interpreter's exit.
     if event in handlers and not unwatched.depth:
-        with unwatched:
+        try:  # In Python 3.14, a signal's exception can come between `with` and its body.
+            _audit.enter()
             known = commands.started_by(event, arguments) if event in SPAWNS else None
             for name, given in commands.events_of(known) if known else ((event, arguments),):
                 for handler in tuple(handlers.get(name, ())):
                     handler(given)
+        finally:
+            _audit.leave()
 
 
 def is_asked_by_tooling(depth: int) -> bool:

@@ -143,6 +143,10 @@ static int tell_of_view(PyObject *view) {
 #define DEFINE_VIEW(kind)                                                                          \
     static getiterfunc iterate_##kind;                                                             \
     static PySequenceMethods old_##kind;                                                           \
+    static reprfunc show_##kind;                                                                   \
+    static PyObject *repr_##kind(PyObject *view) {                                                 \
+        return tell_of_view(view) ? NULL : show_##kind(view);                                      \
+    }                                                                                              \
     static PyObject *iter_##kind(PyObject *view) {                                                 \
         return tell_of_view(view) ? NULL : iterate_##kind(view);                                   \
     }                                                                                              \
@@ -157,6 +161,8 @@ static int tell_of_view(PyObject *view) {
         iterate_##kind = cls->tp_iter;                                                             \
         old_##kind = *cls->tp_as_sequence;                                                         \
         cls->tp_iter = iter_##kind;                                                                \
+        show_##kind = cls->tp_repr;                                                                \
+        cls->tp_repr = repr_##kind;                                                                \
         cls->tp_as_sequence->sq_length = len_##kind;                                               \
         cls->tp_as_sequence->sq_contains = old_##kind.sq_contains ? contains_##kind : NULL;        \
     }
