@@ -122,7 +122,7 @@ def test_a_change_as_the_call_reads_the_file_stops_the_run(cluster, work):
     lines = """
 import sys
 def interfere(event, arguments):  # Stands for another program, just before the file is set aside.
-    if event == "os.rename" and arguments[0].endswith("/table"):
+    if event == "os.rename" and arguments[0] == os.getcwd() + "/table":
         with open("table", "a") as file:
             file.write("other")
 sys.addaudithook(interfere)
