@@ -87,7 +87,7 @@ def _open_parts(value: Any) -> list[Any]:
         is_alone = type(value.values) is np.ndarray and not value.refs.has_reference()
         return [value.values] if is_alone and not value.values.dtype.hasobject else []
     if _library[cls] == "pandas" and hasattr(cls, "iloc"):
-        return [value.attrs, *_inside(value.attrs)]
+        return [value.attrs, *_inside(value.attrs), *value.axes]  # Axes are renamed in place.
     if _library[cls] != "xarray" or cls.__name__ not in ("Variable", "Dataset"):
         return []
     notes = [part for part in (value._attrs, value._encoding) if type(part) is dict]
