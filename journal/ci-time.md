@@ -20,6 +20,8 @@ The durations of 4,116 tests on Python 3.11 summed to 10,500 s, and the part tha
 The goal of 15 minutes is missed. The cores are full throughout, a quarter of the time in the kernel, so what is left to gain is each run's start: 0.75 CPU-seconds
 for a trivial script on a running cluster, before the transaction added its watcher.
 
+With 5,270 tests, PyTorch and JAX, a whole run at `35b8dbf9` took 23 minutes, with some other work on the machine.
+
 ## Strict open bugs
 
 Each script states how it fails, as a pattern, and only that is the expected failure. The page of known issues is made from the same lines. The first strict run
