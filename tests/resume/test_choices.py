@@ -120,12 +120,15 @@ def lose_log(work):
     shutil.rmtree(finding.find(Job(str(work), SCRIPT)).folder)
 
 
-def test_a_job_that_changed_no_file_needs_no_log(cluster, work):
-    source = "import sys, tessel\nprint(tessel.task(abs)(-1))\nassert not sys.stdin.read()"
-    write_files(work, {SCRIPT: source.replace("abs", "lambda x: -x")})
+@pytest.mark.parametrize("line", ["pass", "import py_compile; py_compile.compile('late.py')"])
+def test_a_job_that_changed_no_file_needs_no_log(cluster, work, line):
+    """Bytecode, as a library's first import writes it, is no change."""
+    call = "print(tessel.task(lambda x: -x)(-1))"
+    source = f"import sys, tessel\n{call}\n{line}\nassert not sys.stdin.read()"
+    write_files(work, files := {SCRIPT: source, "late.py": ""})
     assert cluster.runner.run(work, stdin="stop").status == 1
     shutil.rmtree(work)
-    write_files(work, {SCRIPT: source.replace("abs", "lambda x: -x")})
+    write_files(work, files)
     outcome = cluster.runner.run(work)
     assert outcome.status == 0, str(outcome)
     assert outcome.report["skipped"] == 1

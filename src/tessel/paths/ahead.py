@@ -72,7 +72,7 @@ class Ahead:
     def before_change(self, path: str = "") -> None:
         """The script changes this path, or starts a program that may change any."""
         is_device = path.startswith(("/dev/", "/proc/")) and not path.startswith("/dev/shm/")
-        if is_device or is_untracked(path):
+        if is_device or is_untracked(path) or "/__pycache__" in path:
             return
         self._disk.before_change()
         if os.path.isfile(path):
