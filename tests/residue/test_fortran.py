@@ -89,6 +89,18 @@ STATEFUL = {
         "field = model.field\nsync([run('relax', m) for m in MEMBERS])\nprint(field[3, 4])",
         None,
     ),
+    "the-script-reads-its-arrays-unsynced": (
+        """
+@task
+def beside(routine, member, array):
+    return getattr(model, routine)(member), array.sum()
+run("reallocating", 0)
+field = model.field
+for m in 1, 2, 3:
+    result = beside("relax", m, field)
+    print(field[3, 4], result)""",
+        None,
+    ),
     "the-script-reads-an-allocatable": (
         "for m in 0, 1, 2:\n    run('reallocating', m)\n    print(model.work.shape, model.work[0])",
         None,
@@ -128,6 +140,24 @@ def test_an_ordinary_ensemble_stays_parallel_and_needs_few_trials(name, fortran,
     stderr = run(body, fortran, cluster, tmp_path)
     assert "in order" not in stderr and "at home" not in stderr, stderr
     assert MEMBERS < stderr.count("ran \n") <= MEMBERS + most_trials
+
+
+def test_holding_an_array_and_setting_a_variable_wait_for_nothing(fortran, cluster, tmp_path):
+    body = """
+import gc, tempfile
+GO, field = untracked(tempfile.mktemp()), model.field
+@task
+def held(member):
+    while os.getpid() != SCRIPT and not os.path.exists(GO):
+        time.sleep(0.01)
+    return model.relax(member), model.forcing(member)
+results = []
+for m in range(6):
+    model.co2 = 280 * (1 + m // 4)
+    results += held(m), held(m + 9), 0 * gc.collect()
+open(GO, "w").close()
+print(field[3, 4], results)"""
+    run(body, fortran, cluster, tmp_path)
 
 
 @pytest.mark.parametrize("name", STATEFUL)

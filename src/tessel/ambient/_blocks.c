@@ -21,6 +21,7 @@ typedef struct {
 enum { TABLES = 64 };
 static Table tables[TABLES];
 static void *(*real_new)(size_t);
+static size_t own_pages; /* Their size, while each new block is to have some to itself. */
 
 static uint64_t hash_of(uint64_t start) { return (start * 0x9e3779b97f4a7c15) >> 24; }
 static Table *table_of(uint64_t start) { return &tables[(hash_of(start) >> 34) % TABLES]; }
@@ -95,7 +96,11 @@ static void *own_calloc(size_t count, size_t size) {
     return noted(calloc(count, size), count * size);
 }
 
-static void *own_malloc(size_t size) { return own_calloc(1, size); }
+static void *apart(size_t size) {
+    return zeroed(memalign(own_pages, (size + own_pages - 1) & -own_pages), size);
+}
+
+static void *own_malloc(size_t size) { return own_pages ? apart(size) : own_calloc(1, size); }
 static void *own_new(size_t size) { return zeroed(real_new(size), size); }
 static void *own_memalign(size_t step, size_t size) { return zeroed(memalign(step, size), size); }
 
@@ -193,7 +198,7 @@ static PyObject *adopt(PyObject *module, PyObject *args) {
 /* Some libraries ask for more than malloc's alignment, and a copy does not say which. */
 static PyObject *allocate(PyObject *module, PyObject *number) {
     size_t size = PyLong_AsSize_t(number);
-    void *start = PyErr_Occurred() ? NULL : own_memalign(64, size);
+    void *start = PyErr_Occurred() ? NULL : own_pages ? apart(size) : own_memalign(64, size);
     return start ? PyLong_FromVoidPtr(start) : PyErr_NoMemory();
 }
 
@@ -233,6 +238,11 @@ static PyObject *set_new(PyObject *module, PyObject *number) {
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
+static PyObject *set_own_pages(PyObject *module, PyObject *number) {
+    own_pages = PyLong_AsSize_t(number);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
 static PyMethodDef functions[] = {
     {"listed", listed, METH_NOARGS},
     {"words_within", words_within, METH_VARARGS},
@@ -241,6 +251,7 @@ static PyMethodDef functions[] = {
     {"release", release, METH_O},
     {"hook_for", hook_for, METH_VARARGS},
     {"set_new", set_new, METH_O},
+    {"set_own_pages", set_own_pages, METH_O},
     {NULL},
 };
 

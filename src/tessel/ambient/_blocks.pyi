@@ -10,5 +10,8 @@ def release(start: int, /) -> None: ...
 def hook_for(name: str, /) -> int:
     """Return the address of what stands in for an imported function, or 0."""
 
+def set_own_pages(size: int, /) -> None:
+    """Give each new block whole pages of this size, or no longer if it is 0."""
+
 def set_new(address: int, /) -> None:
     """Say where C++'s own `operator new` is."""

@@ -98,6 +98,16 @@ def follow(slots: Iterable[tuple[str, int]], path: str) -> None:
             loader.redirect(slot, hook)
 
 
+@contextlib.contextmanager
+def apart() -> Iterator[None]:
+    """Give each block that libraries allocate pages to itself, which can then be protected."""
+    _blocks.set_own_pages(PAGE)
+    try:
+        yield
+    finally:
+        _blocks.set_own_pages(0)
+
+
 def is_mapped(address: int) -> bool:
     page = ctypes.c_size_t(address - address % PAGE)
     return not _libc.mincore(page, 1, ctypes.create_string_buffer(1))

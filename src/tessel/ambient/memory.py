@@ -119,6 +119,27 @@ class Memory:
                         pieces.append((block.start, blocks.read(block.start, block.size)))
         return spans
 
+    def viewable(self, *, has_tables: bool) -> list[tuple[int, int]]:
+        """Return the spans of its variables, and of the blocks that have their pages to themselves.
+
+        An extension module `has_tables` among its initial data, which Python reads at any time.
+        """
+        sections = (each for each in self._file.sections if each[2] or not has_tables)
+        spans = [(self.base + at, self.base + at + size) for at, size, _ in sections]
+        with Heap() as blocks:
+            if self._is_module:
+                spans = [
+                    (start, start + size)
+                    for start, size in self._sizes.values()
+                    if any(low <= start < high for low, high in spans)
+                    and not blocks.is_object(start)
+                ]
+            for start, end in self.reach():
+                is_own = not start % PAGE and blocks.block_at(start) == (start, end - start, False)
+                if is_own and start + blocks.foreign_size(start) >= end + -end % PAGE:
+                    spans.append((start, end))
+        return spans
+
     def _thread_changes(self, blocks: Heap) -> Iterator[Change]:
         spans = self._thread_spans if self._is_module else [slice(None)]
         for thread, start in {0: self._threads.own(), **self._threads.others(blocks)}.items():

@@ -3,6 +3,8 @@
  * An armed library's code cannot be executed. The fault makes it executable again, and calls Python
  * before the library goes on. It is raised by the thread's own call, so that is as safe as any
  * callback. A fault anywhere else goes to whoever had the signal before.
+ *
+ * Variables can be *hidden* in the same way, for the arrays and `ctypes` objects that lie in them.
  */
 #include <Python.h>
 #include <signal.h>
@@ -19,6 +21,33 @@ static Wire wires[MOST_WIRES];
 static int count;
 static PyObject *listener;
 static struct sigaction previous;
+
+/* Each is a bytes object of spans, a start and an end. Other data shares the variables' pages. */
+static PyObject *pages, *variables, *reader;
+static int is_hidden;
+
+static int is_within(PyObject *spans, void *address) {
+    void **edges = spans ? (void **)PyBytes_AS_STRING(spans) : NULL;
+    for (size_t at = 0; spans && at < PyBytes_GET_SIZE(spans) / sizeof *edges; at += 2) {
+        if (edges[at] <= address && address < edges[at + 1]) {
+            return 1;
+        }
+    }
+    return 0;
+}
+
+static void set_hidden(int hides) {
+    char **edges = hides != is_hidden ? (char **)PyBytes_AS_STRING(pages) : NULL;
+    for (size_t at = 0; edges && at < PyBytes_GET_SIZE(pages) / sizeof *edges; at += 2) {
+        mprotect(edges[at], edges[at + 1] - edges[at], hides ? PROT_NONE : PROT_READ | PROT_WRITE);
+    }
+    is_hidden = hides;
+}
+
+static int hide_again(void *unused) {
+    set_hidden(reader != NULL);
+    return 0;
+}
 
 static void set_armed(Wire *wire, int is_armed) {
     wire->is_armed = is_armed;
@@ -54,6 +83,21 @@ static void tell(Wire *wire) {
     PyGILState_Release(lock);
 }
 
+static void tell_reader(void *address) {
+    PyGILState_STATE lock = PyGILState_Ensure();
+    PyObject *kind, *value, *traceback, *callback = Py_XNewRef(reader);
+    PyErr_Fetch(&kind, &value, &traceback);
+    PyObject *answer = callback ? PyObject_CallFunction(callback, "K", (uint64_t)address) : NULL;
+    if (answer != NULL && PyExceptionInstance_Check(answer)) {
+        Py_AddPendingCall(raise_later, Py_NewRef(answer));
+    }
+    Py_XDECREF(answer);
+    Py_XDECREF(callback);
+    set_hidden(0);
+    PyErr_Restore(kind, value, traceback);
+    PyGILState_Release(lock);
+}
+
 /* The earlier handler may pass the fault back, if it had found this one in place. */
 static void pass_on(int number, siginfo_t *about, void *context) {
     static __thread __attribute__((tls_model("initial-exec"))) int is_passing;
@@ -80,6 +124,15 @@ static void on_fault(int number, siginfo_t *about, void *context) {
             errno = error;
             return;
         }
+    }
+    if (about->si_code == SEGV_ACCERR && is_within(pages, about->si_addr)) {
+        set_hidden(0);
+        if (is_within(variables, about->si_addr)) {
+            tell_reader(about->si_addr);
+        }
+        Py_AddPendingCall(hide_again, NULL);
+        errno = error;
+        return;
     }
     pass_on(number, about, context);
 }
@@ -116,7 +169,27 @@ static PyObject *release(PyObject *module, PyObject *number) {
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
+static PyObject *hide(PyObject *module, PyObject *args) {
+    PyObject *new_pages, *new_variables, *callback;
+    if (!PyArg_ParseTuple(args, "SSO", &new_pages, &new_variables, &callback)) {
+        return NULL;
+    }
+    set_hidden(0);
+    Py_XSETREF(pages, Py_NewRef(new_pages));
+    Py_XSETREF(variables, Py_NewRef(new_variables));
+    Py_XSETREF(reader, Py_NewRef(callback));
+    set_hidden(1);
+    Py_RETURN_NONE;
+}
+
+static PyObject *show(PyObject *module, PyObject *unused) {
+    set_hidden(0);
+    Py_CLEAR(reader);
+    Py_RETURN_NONE;
+}
+
 static PyObject *disarm(PyObject *module, PyObject *unused) {
+    Py_DECREF(show(module, NULL));
     for (Wire *wire = wires; wire < wires + count; wire++) {
         if (wire->is_armed) {
             set_armed(wire, 0);
@@ -133,6 +206,8 @@ static PyObject *disarm(PyObject *module, PyObject *unused) {
 static PyMethodDef functions[] = {
     {"arm", arm, METH_VARARGS},
     {"release", release, METH_O},
+    {"hide", hide, METH_VARARGS},
+    {"show", show, METH_NOARGS},
     {"disarm", disarm, METH_NOARGS},
     {NULL},
 };

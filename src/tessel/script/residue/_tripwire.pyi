@@ -9,4 +9,11 @@ def arm(index: int, start: int, size: int, listener: Callable[[int], object], /)
 def release(index: int, /) -> None:
     """Let the code in these pages run unheard."""
 
+def hide(pages: bytes, variables: bytes, reader: Callable[[int], object], /) -> None:
+    """Have the reader told an address among the variables, before each use. Call `arm` first.
+
+    Both are spans: a word for the start, and one for the end. It may return an exception.
+    """
+
+def show() -> None: ...
 def disarm() -> None: ...

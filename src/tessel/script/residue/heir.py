@@ -1,16 +1,18 @@
 """The script's own process, which gets what tasks have left in a library before it uses that.
 
 Any use of the library's code waits for the calls that seem to reach it (see `_tripwire.c`). If
-another call turns out to have changed it, the job stops. Variables that the script reads in place,
-as through an array, are brought up to date by each sync that leaves no task unfinished.
+another call turns out to have changed it, the job stops. So it is with variables that the script
+uses in place, as through an array. A sync that leaves no task unfinished brings those up to date.
 """
 
 import atexit
+import contextlib
 import faulthandler
 import functools
 import os
 import sys
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable, Iterator, Set
+from itertools import starmap
 from types import FrameType
 from typing import Any
 
@@ -21,7 +23,7 @@ from tessel.ambient import compiled, heap, images, keepers
 from tessel.client.link import Link
 from tessel.client.threads import is_own_thread
 from tessel.script.printing.output import Output
-from tessel.script.residue import _tripwire
+from tessel.script.residue import _tripwire, hiding
 from tessel.script.residue.judge import Judge, home_note
 from tessel.script.residue.lines import users_line
 from tessel.script.residue.variables import Variables
@@ -29,6 +31,8 @@ from tessel.usercode.gating import sources
 from tessel.usercode.sites import Site
 from tessel.values import hooks, residue
 from tessel.values.residue import State, Variable
+
+_FEW_PARTS = 4096  #: So many blocks can each have pages to itself.
 
 
 class _Copy:
@@ -41,6 +45,8 @@ class _Copy:
         self.found: State | None = None  #: and how it was after that.
         self.awaited = 0  #: The last call that seems to reach it has this ticket, or a later one.
         self.spans: np.ndarray | None = None  #: Its `reach`, until the script next runs its code.
+        self.hidden: hiding.Spans | None = None  #: Likewise, what a view of it can show.
+        self.current = 0  #: It has what all calls before this ticket have left.
         #: Whether the script has run its code since that was last asked. The collector runs some
         #: of most extension modules' in any task, so what a worker sees of those proves nothing.
         self.may_have_changed = self.can_tell = (
@@ -55,6 +61,15 @@ class _Copy:
         low, high = byte_bounds(array)
         return bool(((self.spans[0] < high) & (self.spans[1] > low)).any())
 
+    def to_hide(self) -> hiding.Spans | None:
+        library = self.library
+        if self.awaited < self.current or library not in compiled.followed():
+            return None
+        assert isinstance(library, compiled.Loaded)
+        if self.hidden is None:
+            self.hidden = hiding.spans_of(library.memory.viewable(has_tables=not library.is_inert))
+        return self.hidden
+
     def state(self) -> State:
         state, library = keepers.Look([self.library]).state, self.library
         return {v: value for v, value in state.items() if not _is_carried(library, v)}
@@ -65,7 +80,7 @@ class Heir:
         self._link, self._judge, self._output = link, judge, output
         self.objects, self.variables = judge.objects, Variables(link, judge, output)
         self._copies: dict[compiled.Library, _Copy] = {}
-        self._offered = judge.changes
+        self._offered = 0  # The next ticket, at the last sync that left no task unfinished.
         self._words: dict[int, Set[str]] = {}  # By site.
         self._is_closed = False
         hooks.assigning = lambda owner: _Assignment(self, owner)
@@ -84,9 +99,10 @@ class Heir:
     def is_changed(self, library: compiled.Library) -> bool:
         """Say whether the script has changed a library, other than by taking residue on."""
         copy = self._copy(library)
-        if copy.found is None or library.was_called:
-            return library.is_changed()
-        return bool(residue.differing(copy.state(), copy.found))
+        with self._shown():
+            if copy.found is None or library.was_called:
+                return library.is_changed()
+            return bool(residue.differing(copy.state(), copy.found))
 
     def expect(self, site: Site, named: list[compiled.Library], words: Set[str]) -> None:
         """A call is about to be submitted, whose words name these libraries."""
@@ -113,26 +129,35 @@ class Heir:
             self.variables.before_library(lists_variables=copy.library.lists_variables)
             if copy.awaited >= self._link.settled:
                 self._output.drain_past_failure()
-            copy.may_have_changed, copy.spans = copy.can_tell, None
+            copy.may_have_changed, copy.spans, copy.hidden = copy.can_tell, None, None
+            copy.current = self._link.next_ticket
             self._judge.used_before |= dict.fromkeys(copy.library.holders, self._link.next_ticket)
-            if (lost := self._take_on(copy, self._spared(copy.library))) is not None:
+            with self._shown():
+                lost = self._take_on(copy, self._spared(copy.library))
+            if lost is not None:
                 raise self._judge.refusal([], lost, f"the script, at {where},")
 
     def is_within_reach(self, array: np.ndarray) -> bool:
         """Say whether a library could use an array without being given it, unseen by traps."""
         self._arm()
-        return any(self._copy(library).reaches(array) for library in compiled.followed())
+        with self._shown():
+            return any(self._copy(library).reaches(array) for library in compiled.followed())
 
     def after_sync(self) -> None:
         self.variables.after_sync()
-        if self._judge.changes != self._offered and self._link.settled >= self._link.next_ticket:
-            self._offered = self._judge.changes
-            for library in compiled.LIBRARIES:
-                self._take_on(self._copy(library))
+        if self._link.settled >= self._link.next_ticket > self._offered:
+            self._offered = self._link.next_ticket
+            with self._shown():
+                for copy in map(self._copy, compiled.LIBRARIES):
+                    if self._take_on(copy) is None:
+                        copy.current = self._offered
 
     def assign(self, owner: Any, name: str, value: object) -> None:
         """Set one of f2py's variables. That need not wait, since it replaces what tasks leave."""
-        self._unarmed(setattr)(owner, name, value)
+        for copy in self._copies.values():
+            copy.hidden = None
+        with heap.apart():
+            self._unarmed(setattr)(owner, name, value)
         address = getattr(getattr(self._unarmed(getattr)(owner, name), "ctypes", None), "data", 0)
         for library in compiled.loaded():
             for variable in library.memory.named(f"_MOD_{name}", address):
@@ -179,10 +204,12 @@ class Heir:
         own = set(residue.differing(copy.state(), copy.found or {}))
         self._forget(copy, own)
         wanted = {v: value for v, value in state.items() if v not in own and v not in lost}
-        if not keepers.give(library, wanted, copy.writer, reset=set(news) - own):
-            return library.name
+        parts = {part for value in wanted.values() for part, _ in value.pieces or ()}
+        with heap.apart() if len(parts) < _FEW_PARTS else contextlib.nullcontext():
+            if not keepers.give(library, wanted, copy.writer, reset=set(news) - own):
+                return library.name
         library.was_called |= bool(own)
-        copy.taken, copy.found, copy.spans = state, copy.state(), None
+        copy.taken, copy.found, copy.spans, copy.hidden = state, copy.state(), None, None
         if carried := {variable for variable in state if _is_carried(library, variable)}:
             self._override(copy, carried)  # From now on, calls bring those along.
             hooks.state_changed()
@@ -204,6 +231,23 @@ class Heir:
             if library.is_followed:
                 size = len(library.code) * heap.PAGE
                 _tripwire.arm(index, library.code.start, size, self._on_use)
+        self._hide()
+
+    def _hide(self) -> None:
+        """Hide the variables of the libraries that may be behind."""
+        _tripwire.show()
+        found = [] if self._is_closed else [copy.to_hide() for copy in self._copies.values()]
+        if any(found):
+            pages, variables = map(b"".join, zip(*filter(None, found), strict=True))
+            _tripwire.hide(pages, variables, self._on_read)
+
+    @contextlib.contextmanager
+    def _shown(self) -> Iterator[None]:
+        _tripwire.show()
+        try:
+            yield
+        finally:
+            self._hide()
 
     def _unarmed(self, function: Callable[..., Any]) -> Callable[..., Any]:
         @functools.wraps(function)
@@ -233,12 +277,37 @@ class Heir:
             return error
         return True
 
+    def _on_read(self, address: int) -> BaseException | None:
+        """One statement may read on with no further fault, so all hidden libraries catch up."""
+        if is_own_thread() or self._output.is_replaying():
+            return None
+        frame = sys._getframe().f_back
+        try:
+            with self._shown():
+                copies = [copy for copy in self._copies.values() if copy.to_hide()]
+                read = {
+                    (library, Variable(library.name, name))
+                    for library in compiled.followed()
+                    for name in library.memory.named("\0", address)
+                }
+                if not users_line(frame, stop="tessel.") and any(starmap(_is_carried, read)):
+                    return None
+                self._output.drain_past_failure()
+                is_untouched = read and not any(each in self._judge.state for _, each in read)
+                for copy in copies:
+                    if not (is_untouched and self._take_on(copy) is not None):
+                        self.catch_up([copy.library], users_line(frame))
+        except BaseException as error:
+            return error
+        return None
+
     def _before_fork(self) -> None:
         """A child cannot wait for anything."""
         for copy in [] if self._is_closed else [*self._copies.values()]:
             if copy.awaited >= self._link.settled:
                 self._output.drain()
-            self._take_on(copy)
+            with self._shown():
+                self._take_on(copy)
 
     def _close(self) -> None:
         self._is_closed = True
