@@ -1,8 +1,10 @@
 """A model's state outlives the workers, nodes and runs that made it."""
 
 import os
+import re
 import signal
 import subprocess
+from collections import Counter
 
 import psutil
 import pytest
@@ -120,6 +122,26 @@ def test_a_later_trial_finds_what_the_first_ones_missed(cluster, tmp_path):
     assert stopped.status == 1 and "Earlier calls were not checked" in stopped.stderr, str(stopped)
     (tmp_path / "first").unlink()
     assert cluster.runner.run(tmp_path).stdout == expected
+
+
+def test_the_same_calls_get_trials_however_long_each_takes(cluster, tmp_path):
+    script = """
+        import ctypes, os, sys, time
+        from tessel import sync, task
+        os.system("cc -shared -fPIC model.c -o model.so")
+        model = ctypes.CDLL("./model.so")
+        @task
+        def run(member):
+            os.write(2, b"ran %d\\n" % member)
+            time.sleep(float(sys.argv[1]) * (member == 1))
+            return model.stands_alone(member)
+        sync([run(member) for member in range(140)])
+        """
+    write_files(tmp_path, {"model.c": SOURCE, SCRIPT: script})
+    for seconds in "0", "0.5":
+        outcome = cluster.runner.run(tmp_path, args=[seconds])
+        runs = Counter(map(int, re.findall(r"ran (\d+)", outcome.stderr)))
+        assert sorted(member for member in runs if runs[member] > 1) == [1, 32, 64, 128]
 
 
 def test_a_crash_that_the_state_does_not_mend_is_raised_after_one_more_run(cluster, tmp_path):

@@ -91,13 +91,9 @@ STATEFUL = {
     ),
     "the-script-reads-its-arrays-unsynced": (
         """
-@task
-def beside(routine, member, array):
-    return getattr(model, routine)(member), array.sum()
-run("reallocating", 0)
 field = model.field
 for m in 1, 2, 3:
-    result = beside("relax", m, field)
+    result = run("relax", m)
     print(field[3, 4], result)""",
         None,
     ),

@@ -98,6 +98,7 @@ class _Record(msgspec.Struct, array_like=True):
 class Habits(msgspec.Struct, array_like=True):
     records: dict[Key, _Record] = {}
     is_ordered: bool = False
+    last_tried: int = 0  #: How many calls came before the last that passed a trial.
 
     def _record(self, meeting: Meeting) -> _Record | None:
         if meeting.key[2] != _ANYWHERE:

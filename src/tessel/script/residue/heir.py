@@ -82,7 +82,7 @@ class Heir:
         self._copies: dict[compiled.Library, _Copy] = {}
         self._offered = 0  # The next ticket, at the last sync that left no task unfinished.
         self._words: dict[int, Set[str]] = {}  # By site.
-        self._is_closed = False
+        self._site, self._is_closed = 0, False  # That of the latest call.
         hooks.assigning = lambda owner: _Assignment(self, owner)
         hooks.is_within_reach = self.is_within_reach
         compiled.on_load.append(self._on_load)
@@ -106,7 +106,7 @@ class Heir:
 
     def expect(self, site: Site, named: list[compiled.Library], words: Set[str]) -> None:
         """A call is about to be submitted, whose words name these libraries."""
-        self._words[site.number] = words
+        self._words[site.number], self._site = words, site.number
         for library in named:
             if isinstance(library, compiled.Loaded) and not library.is_followed:
                 library.follow()  # The script may have loaded it before Tessel.
@@ -290,8 +290,11 @@ class Heir:
                     for library in compiled.followed()
                     for name in library.memory.named("\0", address)
                 }
-                if not users_line(frame, stop="tessel.") and any(starmap(_is_carried, read)):
-                    return None
+                if not users_line(frame, stop="tessel."):
+                    if any(starmap(_is_carried, read)):
+                        return None
+                    if any(copy.awaited == self._link.next_ticket for copy in copies):
+                        self._judge.viewed.setdefault(self._site, set()).update(v for _, v in read)
                 self._output.drain_past_failure()
                 is_untouched = read and not any(each in self._judge.state for _, each in read)
                 for copy in copies:

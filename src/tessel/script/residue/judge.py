@@ -1,7 +1,6 @@
 """Whether each call, as it retires, has started from a state that was good enough."""
 
 import math
-import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -24,8 +23,8 @@ from tessel.values.residue import FRESH, Left, Lookups, Made, Start, State, Touc
 _NOTE = "residue."
 #: A line runs in order once it has needed this many primings, each after only a few calls.
 _MOST_PRIMINGS, _FEW_CALLS = 2, 4
-#: A trusted line gets a trial again after so many calls, and so many times as long as its last.
-_SAMPLE_CALLS, _SAMPLE_PAUSE = 32, 16
+#: A trusted line gets a trial again after so many calls, and each time that their number doubles.
+_SAMPLE_CALLS = 32
 #: Tickets stay until the job ends. Past this much residue, a trusted line's have only a little.
 _STORED_BYTES, _LITTLE_BYTES, _MOST_BYTES = 2**30, 2048, 2**30
 _MOST_ATTEMPTS, _FIRST_SWEEP = 12, 64
@@ -47,7 +46,7 @@ class _Line:
     primings: int = 0
     since_priming: int = 0  #: Calls.
     untried: int = 0  #: Calls that were taken on trust.
-    next_sample: tuple[int, float] = _SAMPLE_CALLS, 0.0  #: That count, and a time.
+    calls: int = 0  #: That have retired.
     is_held: bool = False  #: Whether the master has been told to run it in order.
 
 
@@ -83,7 +82,6 @@ class _Trial:
     first: _Run
     start: Start
     is_exact: bool  #: Whether that is the state that the call has line by line.
-    began: float = field(default_factory=time.monotonic)
     second: _Run | None = None  #: While the first is repeated, to see what differs in any case.
 
 
@@ -104,6 +102,8 @@ class Judge:
         #: By holder or variable, the ticket before which the script has used it without waiting.
         self.used_before: dict[str | Variable, int] = {}
         self.changed_before: dict[str, int] = {}  #: The same, if it has changed it.
+        #: By site, the variables that its calls were given copies of, in arrays that lie there.
+        self.viewed: dict[int, set[Variable]] = {}
         #: What the script has set for itself, each with the next call's ticket and a test.
         self.overridden: deque[tuple[int, Callable[[Variable], bool]]] = deque()
         #: The script's own fills of caches that drop entries, with that ticket and the holder.
@@ -307,8 +307,8 @@ class Judge:
         return names.within_reach(residue.held_by(self.state, run.left.holders))
 
     def _review(self, line: _Line, run: _Run) -> None:
-        asked = run.left.start
-        is_due = line.untried >= line.next_sample[0] and time.monotonic() >= line.next_sample[1]
+        asked, is_new = run.left.start, run.report.floor >= 0
+        is_due = _is_sampled(line.calls) and (is_new or line.calls > line.habits.last_tried)
         is_proven = line.untried >= _SAMPLE_CALLS and not (is_due or line.habits.is_ordered)
         if is_proven and self._retire_quickly(line, run):
             return
@@ -319,14 +319,10 @@ class Judge:
             return
         outcomes = {meeting.variable: line.habits.outcome(meeting) for meeting in meetings}
         is_trusted = bool(meetings) and None not in outcomes.values() and not line.habits.is_ordered
-        is_new = run.report.floor >= 0
-        # Whatever comes after a line's last call may need the values that it left.
-        is_last = is_new and run.report.ticket >= self._last_calls.get(run.report.site, math.inf)
-        if (
-            is_trusted
-            and not (is_due and run.is_whole and is_new)
-            and not (is_last and needs_values)
-        ):
+        # Whatever comes after a line's last call may need the values that it left, as does a trial.
+        is_last = run.report.ticket >= self._last_calls.get(run.report.site, math.inf)
+        is_needed = needs_values and is_new and (is_last or _is_sampled(line.calls + 1))
+        if is_trusted and not (is_due or is_needed):
             line.untried += 1
             self.unread.update(meeting.variable for meeting in meetings if meeting.is_written)
             self._retire(line, run, outcomes)
@@ -435,8 +431,7 @@ class Judge:
             self.unread.update([variable] * meeting.is_written)
             line.habits.learn(meeting, given, None if is_own else found)
         self._served.add(trial.first.report.site)
-        now, line.primings = time.monotonic(), 0
-        line.next_sample = line.untried + _SAMPLE_CALLS, now + _SAMPLE_PAUSE * (now - trial.began)
+        line.primings, line.habits.last_tried = 0, line.calls
         self._link.note(line.note, habits.encode(line.habits))
 
     def _outcomes(self, line: _Line, run: _Run) -> dict[Variable, Value | None]:
@@ -538,6 +533,9 @@ class Judge:
             v: changes[v] for v in changes if changes[v].digest != self.state.get(v, FRESH).digest
         }
         site, line.since_priming = self._sites.by_number[run.report.site], line.since_priming + 1
+        line.calls += 1
+        if viewed := self.viewed.get(site.number, set()).intersection(changes):
+            raise self.refusal([site], max(viewed))
         for variable in changes:
             self.writers.setdefault(variable.holder, set()).add(site.number)
             used = (self.used_before.get(each, 0) for each in (variable, variable.holder))
@@ -581,6 +579,10 @@ class Judge:
     def _refusal(self, run: _Run, truth: State) -> JobStopped:
         lost = [v for v, value in truth.items() if value.pieces is None or not value.can_travel]
         return self.refusal([self._sites.by_number[run.report.site]], max(lost or truth))
+
+
+def _is_sampled(calls: int) -> bool:
+    return calls >= _SAMPLE_CALLS and calls.bit_count() == 1
 
 
 def _is_known(state: State) -> bool:
