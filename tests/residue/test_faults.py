@@ -46,9 +46,9 @@ ROUTINES = "builds_on_the_last", "reads_a_choice", "stands_alone"
 class Study:
     """A job that is held at its thirteenth member."""
 
-    def __init__(self, folder, routine):
+    def __init__(self, folder, routine, script=ENSEMBLE):
         self.folder, self.notes = folder / "work", folder / "notes"
-        write_files(self.folder, {"model.c": SOURCE, SCRIPT: ENSEMBLE.format(routine=routine)})
+        write_files(self.folder, {"model.c": SOURCE, SCRIPT: script.format(routine=routine)})
         command = ["cc", "-shared", "-fPIC", "model.c", "-o", "model.so"]
         subprocess.run(command, cwd=self.folder, check=True)
         write_files(self.notes, {"go": ""})
@@ -66,6 +66,12 @@ class Study:
     def runs(self):
         lines = (self.notes / "runs").read_text().splitlines()
         return [tuple(map(int, line.split())) for line in lines]
+
+    def kill_node(self, cluster):
+        """It is that of the member that is held."""
+        ancestors = {each.pid for each in psutil.Process(dict(self.runs())[12]).parents()}
+        (node,) = (each["pid"] for each in cluster.status()["nodes"] if each["pid"] in ancestors)
+        os.kill(node, signal.SIGKILL)
 
     def finish(self, running):
         (self.notes / "go").touch()
@@ -91,10 +97,7 @@ def test_a_node_dies_with_its_workers(routine, tmp_path):
     study = Study(tmp_path, routine)
     with running_cluster(tmp_path / "cluster", nodes=3) as cluster, study.start(cluster) as running:
         study.hold(running)
-        worker = dict(study.runs())[12]
-        ancestors = {each.pid for each in psutil.Process(worker).parents()}
-        (node,) = (each["pid"] for each in cluster.status()["nodes"] if each["pid"] in ancestors)
-        os.kill(node, signal.SIGKILL)
+        study.kill_node(cluster)
         study.finish(running)
 
 

@@ -39,6 +39,10 @@ on_read: Callable[[str], None] = functools.partial(touches.note, sets=False)
 on_capture: Callable[[], None] = lambda: None  # noqa: E731
 #: In a worker, the names that the task has given to `setdefault` before any other read.
 defaults: set[str] = set()
+#: In a worker, what libraries have changed as the task imported them. It stays so there.
+imported: dict[str, str | None] = {}
+#: And what the task first found for each name that it asked `os.environ` for, outside imports.
+asked: dict[str, str | None] = {}
 _libc = ctypes.PyDLL(None)
 _environ = ctypes.POINTER(ctypes.c_char_p).in_dll(_libc, "environ")
 _Plain: Any = type(os.environ)
@@ -48,6 +52,8 @@ _data: dict[bytes, bytes] = vars(os.environ)["_data"]
 class _Environment(_Plain):  # type: ignore[misc]
     def __getitem__(self, name: Any) -> Any:
         if touches.log.is_on and (encoded := self.encodekey(name)):
+            if hooks.in_worker and not is_for_an_import():
+                asked.setdefault(os.fsdecode(encoded), value_of(encoded))
             on_read(os.fsdecode(encoded))
         return super().__getitem__(name)
 
@@ -79,16 +85,27 @@ class _Environment(_Plain):  # type: ignore[misc]
 
 
 def _change(method: Callable[..., None], name: Any, *value: Any, is_default: bool = False) -> None:
-    if touches.log.is_on and _is_for_an_import():
+    if touches.log.is_on and is_for_an_import():
+        old = value_of(name)
         with touches.paused():
-            return method(name, *value)
+            method(name, *value)
+        if hooks.in_worker and value_of(name) != old:
+            imported[os.fsdecode(name)] = value_of(name)
+            touches.note(os.fsdecode(name), sets=False)
+        return None
     method(name, *value)
     if not is_default:
         defaults.discard(os.fsdecode(name))
     return touches.note(os.fsdecode(name), sets=True)
 
 
-def _is_for_an_import() -> bool:
+def value_of(name: Any) -> str | None:
+    """Return it as `os.environ` has it. That is no touch."""
+    value = _data.get(os.fsencode(name))
+    return None if value is None else os.fsdecode(value)
+
+
+def is_for_an_import() -> bool:
     """What a library sets as it loads, it sets in each process that uses it."""
     frame: FrameType | None = sys._getframe()
     while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib"):

@@ -6,6 +6,8 @@
  */
 #include "view.h"
 
+#include "hidden.h"
+
 #include "faults.h"
 #include "observer.h"
 
@@ -105,9 +107,10 @@ static size_t size_of(const struct iovec *parts, int count) {
 
 #define ALL_PARTS (result < 0 ? 0 : size_of(parts, count))
 
-WRITING(ssize_t, write, size, (int file, const void *data, size_t size), file, data, size)
-WRITING(ssize_t, pwrite, size, (int file, const void *data, size_t size, off_t at), file, data,
-        size, at)
+WRITING(ssize_t, write, size, (int file, const void *data, size_t size), file, touched(data, size),
+        size)
+WRITING(ssize_t, pwrite, size, (int file, const void *data, size_t size, off_t at), file,
+        touched(data, size), size, at)
 WRITING(ssize_t, writev, ALL_PARTS, (int file, const struct iovec *parts, int count), file, parts,
         count)
 WRITING(ssize_t, pwritev, ALL_PARTS, (int file, const struct iovec *parts, int count, off_t at),

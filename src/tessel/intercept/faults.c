@@ -5,6 +5,8 @@
  */
 #include "view.h"
 
+#include "hidden.h"
+
 #include "faults.h"
 #include "observer.h"
 
@@ -149,9 +151,11 @@ FORGETTING(clearerr)
 FORGETTING(clearerr_unlocked)
 FORGETTING(rewind)
 
+int tessel_hides_memory;
+
 /* A program may abort, or leave by `_exit`, as soon as this fails. */
 size_t fwrite(const void *data, size_t size, size_t count, FILE *stream) {
-    size_t written = NEXT(fwrite)(data, size, count, stream);
+    size_t written = NEXT(fwrite)(touched(data, size * count), size, count, stream);
     if (written < count)
         check_stream(stream);
     return written;

@@ -31,6 +31,7 @@ class Variables:
         """Undo what the task has set. Return its touches, if its results are to be withheld."""
         found, self.given = Touches(self.given), self._lent
         written = self._read_log(found)
+        _tell_of_imports(found)
         now = variables.both() if written else {}
         for key in sorted(written):
             if now.get(key) != self._scripts.get(key):
@@ -65,3 +66,13 @@ class Variables:
                 found.reads.append(key)
         private = {key for key in written if key[0] == COMPILED and variables.is_private(key[1:])}
         return written - {key for key in private if PYTHONS + key[1:] not in written}
+
+
+def _tell_of_imports(found: Touches) -> None:
+    """A worker imports a library once, so to run a call again would not set its variables again."""
+    keys = {PYTHONS + name: value for name, value in variables.asked.items()}
+    asked = {k[1:]: value for k, value in keys.items() if found.has_read(k) and k not in found.given}
+    if asked or variables.imported:
+        hooks.tell("imported variables", asked, variables.imported.copy())
+    variables.asked.clear()
+    variables.imported.clear()

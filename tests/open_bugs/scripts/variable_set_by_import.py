@@ -1,10 +1,10 @@
 #: Wrong answers
-#: The script and other tasks miss an environment variable that an installed library sets as a task imports it.
-#: Import the library in the script.
+#: Programs, compiled code and listings of `os.environ` miss a variable that an installed library set as an earlier
+#: task imported it. So does any reader, if the library's compiled code set it. Import the library in the script.
 #: Shows: another stdout: exit status 0
 """Importing scikit-learn sets a variable for Intel's OpenMP."""
 
-import os
+import subprocess
 
 from tessel import sync, task
 
@@ -16,4 +16,4 @@ def fit():
     return sklearn.__name__
 
 
-print(sync(fit()), os.environ.get("KMP_INIT_AT_FORK"))
+print(sync(fit()), subprocess.getoutput("printenv KMP_INIT_AT_FORK"))

@@ -239,6 +239,7 @@ class Heir:
         found = [] if self._is_closed else [copy.to_hide() for copy in self._copies.values()]
         if any(found):
             pages, variables = map(b"".join, zip(*filter(None, found), strict=True))
+            hiding.is_in_use.value = True
             _tripwire.hide(pages, variables, self._on_read)
 
     @contextlib.contextmanager

@@ -1,10 +1,15 @@
 """Variables' memory, in the form in which `_tripwire.c` hides it."""
 
+import ctypes
 from array import array
 from itertools import chain
 from typing import NamedTuple
 
 from tessel.ambient.heap import PAGE
+from tessel.intercept.preload import loaded
+
+#: It has the hooks of `write` and `fwrite` touch their data first.
+is_in_use = ctypes.c_int.in_dll(loaded(), "tessel_hides_memory")
 
 
 class Spans(NamedTuple):

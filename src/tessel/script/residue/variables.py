@@ -8,7 +8,7 @@ code cannot wait, so each sync that leaves no task unfinished *lends* it their v
 import os
 import sys
 from collections.abc import Iterable, Set
-from typing import Any
+from typing import Any, NamedTuple
 
 from tessel.ambient import state, variables
 from tessel.client.link import Link
@@ -28,6 +28,14 @@ _NOTICED_WAITS = 4
 _ON_THE_WAY = "tessel.", "os", "collections.abc"  # Modules, from the user to `os.environ`.
 
 
+class _Imported(NamedTuple):
+    """A variable that a library has set as a call imported it."""
+
+    value: str | None
+    ticket: int
+    site: int
+
+
 class Variables:
     def __init__(self, link: Link, judge: Judge, output: Output) -> None:
         self._link, self._judge, self._output = link, judge, output
@@ -36,9 +44,11 @@ class Variables:
         self._asked: set[str] | None = None  # Keys, since the last that seems to work names out.
         self._set_at: dict[str, int] = {}  # By key: the next ticket when the script last set it.
         self._waits = 0
+        self._imported: dict[str, _Imported] = {}  # By name.
         variables.on_read, variables.on_capture = self._on_read, self._read_log
         file_hooks.listen(dict.fromkeys(file_hooks.SPAWNS, self._on_program))
         output.notices["variables"] = self._on_unchecked_call
+        output.notices["imported variables"] = self._on_imports
 
     def expect(self, site: int, words: Set[str] | None) -> None:
         """Come before a site's first call. It has `words` if it seems to set variables."""
@@ -80,7 +90,8 @@ class Variables:
         return self._link.settled >= self._link.next_ticket
 
     def _on_read(self, name: str) -> None:
-        if self._environment.left or not self._is_settled:
+        is_told = self._output.cleared() >= self._link.next_ticket
+        if self._environment.left or name in self._imported or not (self._is_settled and is_told):
             frame: Any = sys._getframe(1)
             while frame.f_globals is vars(variables) and frame.f_back:
                 frame = frame.f_back
@@ -98,6 +109,7 @@ class Variables:
         if self._set_at.get(key) == ticket:
             return
         with environment.lock:
+            self._take_imported(name)
             is_foreseen = not name or variables.is_watched(name) or self._is_new(key)
             if not ((self._may_be_set and is_foreseen) or key in environment.first_left):
                 self._miss(key)
@@ -110,11 +122,18 @@ class Variables:
                 " give variables to their programs with `env=`"
             )
         self._output.before_use()
+        self._take_imported(name)
         left = environment.catch_up(min(ticket, self._link.settled))
         self.after_sync()
         if taken := {each: value for each, value in left.items() if name in ("", each[1:])}:
             variables.put(taken)
             self._override(taken)
+
+    def _take_imported(self, name: str) -> None:
+        keys = PYTHONS + name, COMPILED + name
+        if (found := self._imported.get(name)) and self._set_at.get(keys[0], 0) <= found.ticket:
+            variables.put(dict.fromkeys(keys, found.value))
+            hooks.state_changed()
 
     def _is_new(self, key: str) -> bool:
         """A task may work a name out, so the user's own first read of each waits."""
@@ -168,6 +187,25 @@ class Variables:
         for key, (ticket, _) in [*self._environment.first_left.items()]:
             if ticket < output.ticket and found.has_read(key):
                 self._object(key, "a later task")
+
+    def _on_imports(self, asked: Settings, imported: Settings) -> None:
+        """A call has found these values, and its imports have set those. Both are by name."""
+        ticket, environment = self._output.ticket, self._environment
+        late = []
+        with environment.lock:
+            for name in imported.keys() - self._imported.keys():
+                self._imported[name] = _Imported(imported[name], ticket, self._output.site)
+                was_missed = ticket in environment.missed.get(PYTHONS + name, ())
+                if was_missed and variables.value_of(name) != imported[name]:
+                    late.append((name, "the script"))
+            for name in asked.keys() & self._imported.keys():
+                value, first, _ = self._imported[name]
+                is_overridden = first < self._set_at.get(PYTHONS + name, 0)
+                if first < ticket and asked[name] != value and not is_overridden:
+                    late.append((name, "a later task"))
+        for name, user in late:
+            site = self._imported[name].site
+            self._output.object_to(self._judge.missed_variable(site, name, user), site)
 
     def _object(self, key: str, user: str) -> None:
         site = self._environment.first_left[key][1]
