@@ -97,7 +97,8 @@ def apply(wanted: Contents, cores: int, enter_directory: Callable[[str], None]) 
     patches.apply(wanted.patches)
     origin.directory = wanted.start
     enter_directory(os.path.normpath(os.path.join(wanted.start, wanted.directory)))
-    users = {k: v for k, v in (origin.environment | wanted.variables).items() if v is not None}
+    merged = origin.environment | variables.all_imported | wanted.variables
+    users = {name: value for name, value in merged.items() if value is not None}
     changed = differences(variables.read(), allocation.for_task(users, cores))
     EVERYTHING.apply([*(("variables", *item) for item in changed.items()), *wanted.own])
     variables.take_on(wanted.unseen)

@@ -11,8 +11,8 @@ import itertools
 import os
 import sys
 import time
+import traceback
 from collections.abc import Callable, Iterator
-from types import FrameType
 from typing import Any
 
 from tessel.ambient import figures, workdir
@@ -39,8 +39,9 @@ on_read: Callable[[str], None] = functools.partial(touches.note, sets=False)
 on_capture: Callable[[], None] = lambda: None  # noqa: E731
 #: In a worker, the names that the task has given to `setdefault` before any other read.
 defaults: set[str] = set()
-#: In a worker, what libraries have changed as the task imported them. It stays so there.
+#: In a worker, what libraries have changed as the task imported them, and as any has.
 imported: dict[str, str | None] = {}
+all_imported: dict[str, str | None] = {}
 #: And what the task first found for each name that it asked `os.environ` for, outside imports.
 asked: dict[str, str | None] = {}
 _libc = ctypes.PyDLL(None)
@@ -107,12 +108,12 @@ def value_of(name: Any) -> str | None:
 
 def is_for_an_import() -> bool:
     """What a library sets as it loads, it sets in each process that uses it."""
-    frame: FrameType | None = sys._getframe()
-    while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib"):
-        if is_user_file(frame.f_code.co_filename):
-            return False
-        frame = frame.f_back
-    return frame is not None
+    files: list[str] = []
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code.co_filename.startswith("<frozen importlib"):
+            return not any(map(is_user_file, files))  # Only now: the task would seem to use them.
+        files.append(frame.f_code.co_filename)
+    return False
 
 
 @functools.cache

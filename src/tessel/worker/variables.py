@@ -71,8 +71,11 @@ class Variables:
 def _tell_of_imports(found: Touches) -> None:
     """A worker imports a library once, so to run a call again would not set its variables again."""
     keys = {PYTHONS + name: value for name, value in variables.asked.items()}
-    asked = {k[1:]: value for k, value in keys.items() if found.has_read(k) and k not in found.given}
+    asked = {
+        k[1:]: value for k, value in keys.items() if found.has_read(k) and k not in found.given
+    }
     if asked or variables.imported:
         hooks.tell("imported variables", asked, variables.imported.copy())
+    variables.all_imported.update(variables.imported)
     variables.asked.clear()
     variables.imported.clear()

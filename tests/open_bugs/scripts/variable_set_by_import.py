@@ -1,6 +1,7 @@
 #: Wrong answers
 #: Programs, compiled code and listings of `os.environ` miss a variable that an installed library set as an earlier
-#: task imported it. So does any reader, if the library's compiled code set it. Import the library in the script.
+#: task imported it. So may any reader, if the library's compiled code set it, or the script imports it meanwhile.
+#: Import the library at the top of the script.
 #: Shows: another stdout: exit status 0
 """Importing scikit-learn sets a variable for Intel's OpenMP."""
 
