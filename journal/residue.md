@@ -52,7 +52,7 @@ stay too, and so does `side_writes.py`: it serves results that the script has no
 | A repeat of the first run starts as that did | A worker keeps what a cached object loads lazily, and tells only its digest. The repeat then began from another value, and a real difference passed for noise: wrong in 3 of 10 loaded runs. |
 | To look at all of a holder's variables for each call costs little | A cached object or a memo's entry for each of 3,000 members took 44 s and 12 s, against 0.2 s. Digests are now sums over pieces, and a proven line's calls are judged by their own entries: 0.6 s and 0.7 s. |
 | Addresses are far above ordinary numbers | Debian's Python is linked at a fixed address, and its heap starts near 10^7. There a word counts only if it leads to either end of a block, or into a small one. |
-| Every library outside the system's folders is the user's model | A site's own HDF5, or a preloaded allocator, would have left state that cannot travel in every task, and the script's next use would have stopped the job. Only a library that the user loads is followed, with those beside it or the script. |
+| Every library outside the system's folders is the user's model | A site's own HDF5, or a preloaded allocator, would have left state that cannot travel in every task, and the script's next use would have stopped the job. A library that the user loads is followed, with those beside it or the script, and [most that it needs](model-state.md). |
 | Every call leaves a ticket | One that dies for want of an allocation does not. Its crash is now withheld, and it runs once more. |
 | A done call can always run again | Its blobs were kept only as 256 MB of spares. They are now kept, up to 1 GiB, until it has retired. |
 
@@ -89,13 +89,14 @@ A line that runs in order stores its changes for every call.
 ## What stays open
 
 A model that reads old state only for an argument that no trial had is still wrong with no error. A trial for every call finds it, at
-twice the CPU or more, so that is `--check`. A normal run tries a later call once 32 have been taken on trust and 16 times the last
-trial's length has passed. A fixed share would not do: trials hold up retirement, so one in 64 would cap a job at 64 slots.
+twice the CPU or more, so that is `--check`. A normal run tries a line's calls again after 32, 64, 128 and so on. A pause
+measured in time, as at first, let a wrong result differ from run to run. A fixed share would not do: trials hold up retirement, so one in 64 would cap a job at 64 slots.
 
-That gap is no proven limit, since a second run from the true state tells the two scripts apart. Two ways to close it were weighed, and
-neither was built or measured:
+That gap is no proven limit, since a second run from the true state tells the two scripts apart. Three ways to close it were weighed, and
+none was built or measured:
 
 | Way | What it needs |
 | --- | --- |
 | See whether a call reads a changed cell before it writes it | Page protection sees only the first access to a page, which holds many variables. Each later access needs a single step and its width decoded, and aarch64 has no single step without a tracer. |
-| Give every call a trial, many at once from foreseen states, as `variables.md` does | Twice the CPU for any model with a work array, and an image stored for each call. A clock in a variable spoils the foresight. This is the way that can work. |
+| Give every call a trial, many at once from foreseen states, as `variables.md` does | Twice the CPU for any model with a work array, and an image stored for each call. A clock in a variable spoils the foresight. |
+| Run each stretch of consecutive calls in one worker with no reset, and try only its first call. If that leaves the same digests from the true state, the others have started from the true state, which is a proof. | The master must place such stretches, and trials must run many at once. It costs one trial a stretch, so a job of one wave still pays twice. A model that leaves part of an array as it found it proves nothing this way. |

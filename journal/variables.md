@@ -27,8 +27,16 @@ retired in order. That guess decides no answer: other calls still tell what they
 
 A task that touches no variable pays for two stores and two loads. A task whose program inherits another task's variable runs twice.
 
-## What stays open
+## Imports, and code that walks `environ`
 
-What an installed library sets as a task imports it is passed over. Each worker imports it once, so which call shows the change depends
-on scheduling, and `import netCDF4` in one task would stop a job whose other tasks run `ncks`. Compiled code that walks `environ` itself
-passes no hook.
+Each worker imports a library once, so to run a call again would not set the library's variables again. They are therefore kept apart.
+The worker keeps them and tells the script, which takes one on when it asks for it by name. If the script or a later task has asked too
+early, the job stops. Programs and compiled readers do not count, or `import netCDF4` in one task would stop a job whose other tasks run
+`ncks`. That is still a known issue.
+
+A walk of `environ` passes no hook. A followed library that imports that symbol counts as reading all variables whenever its code runs.
+
+## What the fault tests found
+
+Resumes and a killed node were right at once. `--reuse` was right too, but after an edit it ran each worker's first call that set a
+variable again. The test for "inside an import" resolved the script's path during the task, so the task had used that file.
