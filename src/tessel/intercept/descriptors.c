@@ -111,13 +111,13 @@ WRITING(ssize_t, write, size, (int file, const void *data, size_t size), file, t
         size)
 WRITING(ssize_t, pwrite, size, (int file, const void *data, size_t size, off_t at), file,
         touched(data, size), size, at)
-WRITING(ssize_t, writev, ALL_PARTS, (int file, const struct iovec *parts, int count), file, parts,
-        count)
+WRITING(ssize_t, writev, ALL_PARTS, (int file, const struct iovec *parts, int count), file,
+        touched_parts(parts, count), count)
 WRITING(ssize_t, pwritev, ALL_PARTS, (int file, const struct iovec *parts, int count, off_t at),
-        file, parts, count, at)
+        file, touched_parts(parts, count), count, at)
 WRITING(ssize_t, pwritev2, ALL_PARTS,
-        (int file, const struct iovec *parts, int count, off_t at, int flags), file, parts, count,
-        at, flags)
+        (int file, const struct iovec *parts, int count, off_t at, int flags), file,
+        touched_parts(parts, count), count, at, flags)
 WRITING(ssize_t, sendfile, 0, (int file, int from, off_t *at, size_t size), file, from, at, size)
 WRITING(ssize_t, copy_file_range, 0,
         (int from, off64_t *from_at, int file, off64_t *at, size_t size, unsigned flags), from,

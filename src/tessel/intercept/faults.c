@@ -151,8 +151,6 @@ FORGETTING(clearerr)
 FORGETTING(clearerr_unlocked)
 FORGETTING(rewind)
 
-int tessel_hides_memory;
-
 /* A program may abort, or leave by `_exit`, as soon as this fails. */
 size_t fwrite(const void *data, size_t size, size_t count, FILE *stream) {
     size_t written = NEXT(fwrite)(touched(data, size * count), size, count, stream);

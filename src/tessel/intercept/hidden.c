@@ -1,0 +1,53 @@
+/* The other calls that hand the kernel a buffer, which may be hidden; see `hidden.h`. */
+#include "view.h"
+
+#include "hidden.h"
+
+#include <sys/socket.h>
+
+int tessel_hides_memory;
+
+#define TOUCHING(type, name, touch, parameters, ...)                                               \
+    type name parameters {                                                                         \
+        touch;                                                                                     \
+        return NEXT(name)(__VA_ARGS__);                                                            \
+    }
+
+#define DATA touched(data, size)
+#define PARTS touched_parts(parts, count)
+#define MESSAGE                                                                                    \
+    if (tessel_hides_memory && message)                                                            \
+    touched_parts(message->msg_iov, message->msg_iovlen)
+
+/* It may first be called in a signal handler or by an allocator, where nothing can be looked up. */
+ssize_t __read(int file, void *data, size_t size);
+ssize_t read(int file, void *data, size_t size) { return __read(file, (void *)DATA, size); }
+
+TOUCHING(ssize_t, pread, DATA, (int file, void *data, size_t size, off_t at), file, data, size, at)
+TOUCHING(ssize_t, readv, PARTS, (int file, const struct iovec *parts, int count), file, parts,
+         count)
+TOUCHING(ssize_t, preadv, PARTS, (int file, const struct iovec *parts, int count, off_t at), file,
+         parts, count, at)
+TOUCHING(ssize_t, preadv2, PARTS,
+         (int file, const struct iovec *parts, int count, off_t at, int flags), file, parts, count,
+         at, flags)
+TOUCHING(size_t, fread, DATA, (void *data, size_t size, size_t count, FILE *stream), data, size,
+         count, stream)
+TOUCHING(ssize_t, recv, DATA, (int file, void *data, size_t size, int flags), file, data, size,
+         flags)
+TOUCHING(ssize_t, recvfrom, DATA,
+         (int file, void *data, size_t size, int flags, __SOCKADDR_ARG from, socklen_t *length),
+         file, data, size, flags, from, length)
+TOUCHING(ssize_t, recvmsg, MESSAGE, (int file, struct msghdr *message, int flags), file, message,
+         flags)
+TOUCHING(ssize_t, send, DATA, (int file, const void *data, size_t size, int flags), file, data,
+         size, flags)
+TOUCHING(ssize_t, sendto, DATA,
+         (int file, const void *data, size_t size, int flags, __CONST_SOCKADDR_ARG to,
+          socklen_t length),
+         file, data, size, flags, to, length)
+TOUCHING(ssize_t, sendmsg, MESSAGE, (int file, const struct msghdr *message, int flags), file,
+         message, flags)
+ALIAS(pread64, pread);
+ALIAS(preadv64, preadv);
+ALIAS(preadv64v2, preadv2);
