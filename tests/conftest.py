@@ -1,4 +1,5 @@
 import contextlib
+import stat
 import zlib
 
 import hypothesis
@@ -49,6 +50,14 @@ def private_environment(tmp_path_factory, request):
         yield
     if not request.session.testsfailed:
         _empty(tmp_path_factory.getbasetemp())
+
+
+@pytest.fixture(scope="session", autouse=True)
+def undo_logs_of_this_process_alone(tmp_path_factory, worker_id):
+    """Logs gather just below a sticky folder, and each run looks at all stopped jobs there."""
+    if worker_id != "master":
+        above = tmp_path_factory.getbasetemp().parent
+        above.chmod(above.stat().st_mode | stat.S_ISVTX)
 
 
 @pytest.fixture(autouse=True)

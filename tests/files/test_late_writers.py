@@ -192,7 +192,7 @@ def test_idle_pools_and_managers_are_not_awaited(cluster, tmp_path):
         member("out")
     """
     outcome = run(cluster.runner, tmp_path, body)
-    assert outcome.status == 0 and "running" not in outcome.stderr, str(outcome)
+    assert outcome.status == 0 and " left " not in outcome.stderr, str(outcome)
 
 
 @pytest.mark.parametrize(
