@@ -96,6 +96,7 @@ class Files:
         names = Names(table.covers)
         with unwatched:
             self._disk = disk = Disk(link, transaction)
+        self.programs = disk.programs
         self._snapshots = snapshots = Snapshots(link, table, disk, discard)
         staging = Staging(link, disk)
         self.has_pending = False  #: Whether any path has ever been pending.

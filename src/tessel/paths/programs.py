@@ -6,6 +6,7 @@ The script's hooks do not see what they read, so nothing pending may be left sta
 import os
 import re
 import resource
+from collections.abc import Iterator
 from contextlib import suppress
 
 import psutil
@@ -35,17 +36,23 @@ class Programs:
             with unwatched:
                 commands = [(child, _command(child)) for child in psutil.Process().children()]
                 users = [(child, text) for child, text in commands if not _TESSELS.search(text)]
-                if any(_is_working(child, text) for child, text in users) or _has_orphans():
+                if any(is_working(child) for child, _ in users) or any(_orphans()):
                     return True
-                if self._has_started and _has_daemons(self._mark):
+                if self._has_started and any(map(_is_daemon, _marked(self._mark))):
                     return True
             self._has_started = False
             # A fork server starts workers with no event here.
             self._may_run = any("forkserver" in text for _, text in users)
         return False
 
+    def find(self) -> set[psutil.Process]:
+        """Return all of their processes."""
+        found = {*psutil.Process().children(recursive=True), *_orphans(), *_marked(self._mark)}
+        found.discard(psutil.Process())
+        return {each for each in found if not _TESSELS.search(_command(each))}
 
-def _has_orphans() -> bool:
+
+def _orphans() -> Iterator[psutil.Process]:
     """A program that a shell has left in the background stays in the script's process group."""
     group, since = os.getpgrp(), psutil.Process().create_time() + _PIPELINE_SECONDS
     for pid in psutil.pids():
@@ -53,18 +60,21 @@ def _has_orphans() -> bool:
             if os.getpgid(pid) == group and (process := psutil.Process(pid)).create_time() > since:
                 is_orphan = (parent := process.ppid()) == 1 or os.getpgid(parent) != group
                 if is_orphan and _command(process):
-                    return True
-    return False
+                    yield process
 
 
-def _has_daemons(mark: int) -> bool:
+def _marked(mark: int) -> Iterator[psutil.Process]:
     """Whatever else one has given up, it has the limit that it inherited."""
     for pid in psutil.pids():
         with suppress(psutil.Error, OSError):
-            if resource.prlimit(pid, _UNUSED_LIMIT)[0] == mark and os.getpgid(pid) != os.getpgrp():
-                process = psutil.Process(pid)
-                if _is_working(process, text := _command(process)) and not _TESSELS.search(text):
-                    return True
+            if resource.prlimit(pid, _UNUSED_LIMIT)[0] == mark:
+                yield psutil.Process(pid)
+
+
+def _is_daemon(process: psutil.Process) -> bool:
+    with suppress(OSError):
+        if os.getpgid(process.pid) != os.getpgrp():
+            return is_working(process) and not _TESSELS.search(_command(process))
     return False
 
 
@@ -75,7 +85,9 @@ def _command(process: psutil.Process) -> str:
     return ""
 
 
-def _is_working(process: psutil.Process, command: str) -> bool:
-    with suppress(psutil.Error):
-        return bool(process.children() if _HELPERS.search(command) else command)
+def is_working(process: psutil.Process) -> bool:
+    if not _HELPERS.search(command := _command(process)):
+        return bool(command)
+    with suppress(OSError), open(f"/proc/{process.pid}/task/{process.pid}/children") as file:
+        return bool(file.read())
     return False

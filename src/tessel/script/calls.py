@@ -263,6 +263,7 @@ class Caller:
                 self._open_files.after_call(site, ticket)
             if tables.awaited:
                 tables.after_call()
+            self._output.after_call()
             self.last_call = perf_counter()
             if not (must_wait or self._sites.must_wait(site, caller)):
                 path = line.path and line.path.of(args, kwargs)
@@ -363,6 +364,7 @@ class Caller:
             ticket, _, _ = self._way(self._identity, self._sites.find(caller, "put"))((value,), {})
             self._helpers += 1
             snapshot = make_future(ticket + 1)
+            self._output.after_call()
             if self._waiter.aliases.gave_twins(ticket):  # A sync makes them one.
                 return make_future(self._link.put(encode([self._waiter.sync(value, paths=False)])))
             return snapshot
@@ -382,6 +384,7 @@ class Caller:
             ticket, _, must_wait = self._way(self._assign, site)((part, value), {})
             self._link.drop(ticket + 1)
             self._helpers += 1
+            self._output.after_call()
         if must_wait:
             self._waiter.release([part])
         return True

@@ -114,7 +114,7 @@ class Session(engine.Engine):
             lambda: self._output.cleared(),
         )
         self._files.retirer.is_void = self._failures.is_void
-        self._output = Output(link, begun.draft)
+        self._output = Output(link, begun.draft, self._files.programs)
         watch(self._output)
         gate.watch(self._files)
         self._waiter: Waiter | None = None

@@ -1,78 +1,53 @@
 """Programs that run beside the script, and print straight to its standard output.
 
-One may print because the script has asked it to. So the script's earlier output is shown first.
+One may print because the script has asked it to, by any means and from any thread. So while there
+is one, a call returns only once its output has been shown.
 """
 
 import os
 import sys
-import time
-from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
-from subprocess import Popen
-from traceback import walk_stack
-from typing import Any
+
+import psutil
 
 from tessel.paths import hooks
-from tessel.script.printing.streams import Guarded
-
-#: Events that another program can notice. So is an "open" for writing.
-ASKING = (
-    *("os.kill", "os.killpg", "socket.connect", "socket.sendto", "socket.sendmsg"),
-    *("os.rename", "os.remove", "os.mkdir", "os.rmdir", "os.symlink", "os.link", "os.utime"),
-)
+from tessel.paths.programs import Programs, is_working
 
 
 class Background:
-    def __init__(self, show: Callable[[], None]) -> None:
-        self._show = show
-        self._processes: list[tuple[Popen[Any], Guarded]] = []
-        self._orphans: list[str] = []  # Their folders in /proc.
-        self._since: int | None = None  # The clock tick of the first start since they were sought.
+    def __init__(self, programs: Programs) -> None:
+        self._programs = programs
+        self._sharers: list[psutil.Process] = []
+        self._is_due = True  # For a search.
+        self._pooled: set[int] = set()
 
     def before_start(self) -> None:
-        if self._since is None:
-            self._since = int(time.clock_gettime(time.CLOCK_BOOTTIME) * os.sysconf("SC_CLK_TCK"))
-        self._forget_ended()
-        for frame, _ in walk_stack(sys._getframe()):
-            if frame.f_code is Popen.__init__.__code__:
-                process = frame.f_locals["self"]
-                self._processes.append((process, Guarded(process.stdin, self._show)))
+        self._is_due = True
 
     def is_running(self, output: int) -> bool:
         """Take the real standard output."""
-        self._forget_ended()
-        with hooks.unwatched:
-            if self._since is not None:
-                folders = (f"/proc/{name}" for name in os.listdir("/proc") if name.isdigit())
-                sharers = (each for each in folders if _prints_to(each, output))
-                self._orphans += [each for each in sharers if _is_new_program(each, self._since)]
-            self._orphans = [each for each in self._orphans if _prints_to(each, output)]
-        self._since = None
-        return bool(self._processes or self._orphans)
-
-    def _forget_ended(self) -> None:
-        for each in [each for each in self._processes if _has_ended(each[0])]:
-            each[1].release()
-            with suppress(ValueError):  # Another thread has.
-                self._processes.remove(each)
-
-
-def _has_ended(process: Popen[Any]) -> bool:
-    with suppress(ChildProcessError, TypeError):  # It has been waited for, or never started.
-        return bool(os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT))
-    return True
+        # Before Python 3.14, no event tells of a process that `multiprocessing` spawns.
+        pooled = getattr(sys.modules.get("multiprocessing.process"), "_children", ())
+        if not (self._is_due or self._sharers or pooled):
+            return False
+        known, self._pooled = self._pooled, {each.pid for each in list(pooled)}
+        with hooks.unwatched, suppress(OSError):  # The script may have closed it.
+            # One that has ended may have left others.
+            has_left = not all(_prints_to(each, output) for each in self._sharers)
+            if self._is_due or has_left or known != self._pooled:
+                is_shown = not os.path.samestat(os.fstat(output), os.stat(os.devnull))
+                self._is_due, found = False, self._programs.find() if is_shown else ()
+                self._sharers = [each for each in found if _prints_to(each, output)]
+            return any(map(is_working, self._sharers))
+        return False
 
 
-def _prints_to(folder: str, output: int) -> bool:
+def _prints_to(process: psutil.Process, output: int) -> bool:
+    """Standard input and error do not count, though a terminal is those too."""
+    status, folder = os.fstat(output), f"/proc/{process.pid}/fd"
     with suppress(OSError):
-        return os.path.samestat(os.stat(f"{folder}/fd/1"), os.fstat(output))
-    return False
-
-
-def _is_new_program(folder: str, since: int) -> bool:
-    with suppress(OSError):
-        start = int(Path(folder, "stat").read_bytes().rpartition(b") ")[2].split()[19])
-        is_fork = Path(folder, "cmdline").read_bytes() == Path("/proc/self/cmdline").read_bytes()
-        return start >= since and not is_fork
+        for number in sorted(set(os.listdir(folder)) - {"0", "2"}):
+            with suppress(OSError):
+                if os.path.samestat(os.stat(f"{folder}/{number}"), status):
+                    return True
     return False

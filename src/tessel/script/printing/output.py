@@ -30,7 +30,8 @@ from typing import Any, Protocol
 
 from tessel.client.link import Link
 from tessel.paths import hooks
-from tessel.script.printing.background import ASKING, Background
+from tessel.paths.programs import Programs
+from tessel.script.printing.background import Background
 from tessel.script.printing.overflow import Overflow
 from tessel.script.printing.redirect import Redirect
 from tessel.script.printing.streams import Guarded, watch_descriptor
@@ -67,7 +68,7 @@ def _raise_mark() -> None:
 class Output:
     """One run's standard output."""
 
-    def __init__(self, link: Link, draft: Draft) -> None:
+    def __init__(self, link: Link, draft: Draft, programs: Programs) -> None:
         #: By the name of an event. Listeners are part of the output, and notices only hear of it.
         self.listeners: dict[str, Callable[..., None]] = {}
         self.notices: dict[str, Callable[..., None]] = {}
@@ -102,9 +103,8 @@ class Output:
         self._closed = False
         self._abandoned = 0  # Tasks below this ticket were left running by an interrupt.
         self._process = os.getpid()
-        self._background, self._waits = Background(self.before_use), 0
+        self._background, self._waits = Background(programs), 0
         self._handlers: dict[str, hooks.Handler] = {
-            **dict.fromkeys(ASKING, lambda _: self._before_asking()),
             **dict.fromkeys(hooks.SPAWNS, self._before_child),
             **dict.fromkeys(("builtins.input", "builtins.breakpoint"), self._hand_over),
             "open": self._before_open,
@@ -131,6 +131,17 @@ class Output:
             self._marked = length
             self._enqueue(length)
 
+    def after_call(self) -> None:
+        """Wait for the task's output, if a program in the background could overtake it."""
+        if self._has_company():
+            self._waits += 1
+            if self._waits == _WAITS_TO_TELL:
+                self._link.on_notice(
+                    "calls run one at a time, since a program or process pool of the script's may"
+                    " print meanwhile. To avoid that, end it first, or redirect its output"
+                )
+            self.drain()
+
     def in_turn(self, action: Callable[[], object]) -> None:
         """Do something once all that comes before it has been shown."""
         if not self.is_replaying() and self._spool >= 0 and os.getpid() == self._process:
@@ -146,7 +157,8 @@ class Output:
     def tell(self, name: str, *arguments: Any) -> None:
         """Give notice of an event of the script's own, in its turn."""
         if not (self._closed or self.is_replaying()) and os.getpid() == self._process:
-            self.before_call()  # Only what goes through the spool can be muted.
+            if not self._has_company():
+                self.before_call()  # Only what goes through the spool can be muted.
             self.in_turn(partial(self.notices[name], *arguments))
 
     def again_in_turn(self, action: Callable[[], object]) -> None:
@@ -170,7 +182,10 @@ class Output:
 
         def write(text: str) -> Any:
             if self.judge and not (self._closed or self.is_replaying() or self.objection):
+                was_diverted = self._diverted
                 self.judge.before_print()
+                if self._diverted and not was_diverted and self._has_company():
+                    self.catch_up()
             return type(base).write(base, text)
 
         if base is not None and "write" not in vars(base):
@@ -322,8 +337,6 @@ class Output:
 
     def _before_open(self, event: tuple[Any, ...]) -> None:
         """Wait if it is /dev/stdout by any name, or a file that `sys.stdout` leads to."""
-        if event[2] & os.O_ACCMODE:
-            self._before_asking()
         files = [os.fstat(self._spool)] if self._diverted else self._guarded.statuses
         if files and not isinstance(event[0], int):
             try:
@@ -403,20 +416,10 @@ class Output:
         """A child that shares standard output gets the real one, when its turn has come."""
         if sys._getframe(2).f_locals.get("c2pwrite", -1) == -1:
             self._hand_over()
-            self._background.before_start()
+        self._background.before_start()
 
-    def _before_asking(self) -> None:
-        is_behind = self._diverted and not (self._is_locked() or os.getpid() != self._process)
-        is_main = threading.current_thread() is threading.main_thread()  # Tasks may await others.
-        if is_behind and is_main and self._background.is_running(self._real):
-            self._waits += not self._idle()
-            if self._waits == _WAITS_TO_TELL:
-                self._waits += 1
-                self._link.on_notice(
-                    "the script waits for its tasks before it changes a file, since a program in"
-                    " the background may answer on standard output. To avoid that, redirect it"
-                )
-            self.drain()
+    def _has_company(self) -> bool:
+        return self._background.is_running(self._real if self._diverted else 1)
 
     def _poll(self) -> None:
         """Show what the script prints after its last task has settled."""
