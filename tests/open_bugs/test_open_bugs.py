@@ -10,9 +10,10 @@ import psutil
 import pytest
 
 from tests.open_bugs.entries import read_entries
+from tests.support.cases import lines_named
 from tests.support.commands import TESSEL, Command
 from tests.support.releases import COMMITS, Installation, build_release
-from tests.support.scripts import EMBEDDED, ORACLE
+from tests.support.scripts import CHECK, EMBEDDED, ORACLE
 
 RIGHT, FAULT, CANNOT_RUN_HERE = 0, 1, 3  # A shell script's status.
 HANG_SECONDS = 300
@@ -35,6 +36,18 @@ def test_open_bug(entry, tmp_path):
     if fault:
         assert re.search(entry.symptom, fault), f"It fails in another way:\n{fault}"
         raise BugShows(fault)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [e.script for e in read_entries() if e.kind == "Proven limits" and e.script.suffix == ".py"],
+    ids=lambda script: script.stem,
+)
+def test_check_finds_a_proven_limit(script, tmp_path):
+    run = CHECK.run(tmp_path, script, env={"TESSEL_SLOTS": "4"}, timeout=HANG_SECONDS)
+    faults = [line for line in run.stderr.splitlines() if re.match("tessel: (?!.*: note: )", line)]
+    assert run.status == 1, str(run)
+    assert script.name in dict(lines_named("\n".join(faults))), str(run)
 
 
 @contextlib.contextmanager

@@ -17,6 +17,7 @@ from tessel.ambient.generators import GENERATORS
 from tessel.check.blank_reads import BlankReads
 from tessel.check.check_files import FileCheck, paths_in
 from tessel.check.findings import Findings
+from tessel.check.outcomes import Outcomes
 from tessel.check.reads import watch_reads
 from tessel.check.residue import Residue
 from tessel.check.sequential import Sequential
@@ -53,6 +54,7 @@ def _plain(operand: Any) -> Any:
 class Checker(Sequential):
     def __init__(self, options: RunOptions) -> None:
         super().__init__(options)
+        self._outcomes = Outcomes(options)
         self._findings = findings = Findings()
         self._files, self._unsynced = FileCheck(findings), Unsynced(findings)
         self._residue, self._blank_reads = Residue(findings), BlankReads()
@@ -107,6 +109,8 @@ class Checker(Sequential):
     def finish(self, error: BaseException | None) -> BaseException | None:
         self.barrier()
         self._files.look_at_links()
+        if not self._findings.faults:  # One would explain any difference.
+            self._outcomes.report(self._findings)
         count = self._findings.faults
         if count or not isinstance(error, JobStopped):
             faults = f"{count or 'no'} fault{'s' * (count != 1)}"

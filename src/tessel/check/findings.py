@@ -7,6 +7,12 @@ from types import FrameType
 from tessel.usercode.gating import sources
 
 
+def place_of(frame: FrameType | None) -> str:
+    while frame is not None and not sources.is_users(frame.f_code.co_filename):
+        frame = frame.f_back
+    return f"tessel: {frame.f_code.co_filename}, line {frame.f_lineno}: " if frame else ""
+
+
 class Findings:
     def __init__(self) -> None:
         self.faults = self.reports = 0  #: The second counts repeats too.
@@ -18,14 +24,11 @@ class Findings:
         self.faults += self._say(problem, place or self.place())
         self.reports += 1
 
-    def note(self, remark: str) -> None:
-        self._say(f"note: {remark}", self.place())
+    def note(self, remark: str, place: str = "") -> None:
+        self._say(f"note: {remark}", place or self.place())
 
     def place(self) -> str:
-        frame: FrameType | None = self.caller or sys._getframe()
-        while frame is not None and not sources.is_users(frame.f_code.co_filename):
-            frame = frame.f_back
-        return f"tessel: {frame.f_code.co_filename}, line {frame.f_lineno}: " if frame else ""
+        return place_of(self.caller or sys._getframe())
 
     def _say(self, text: str, place: str) -> bool:
         """Return whether this is new."""

@@ -26,3 +26,4 @@ class RunOptions(NamedTuple):
     undo: bool = False  #: It undoes all, and saves what is in the way.
     has_flags: bool = True  #: False unless this is `tessel run`.
     is_resumable: bool = True  #: False if no later run could have this job's name.
+    rehearses: str = ""  #: The title of the job of which this is a run that never commits.

@@ -34,6 +34,7 @@ class Head(enum.IntEnum):
     OPEN_CALLS = 12
     LEASE = 13
     HASTE = 14
+    REHEARSER = 15
 
 
 def new_head() -> bytes:

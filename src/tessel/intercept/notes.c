@@ -6,6 +6,7 @@
 #include <arpa/inet.h>
 #include <gnu/lib-names.h>
 #include <link.h>
+#include <signal.h>
 #include <stddef.h>
 #include <sys/un.h>
 
@@ -231,7 +232,15 @@ void note_loaded_libraries(void) {
     dl_iterate_phdr(note_loaded, NULL);
 }
 
+static void end_if_rehearsal(void) {
+    if (!head || !head->rehearser)
+        return;
+    RAW(kill, head->rehearser, SIGKILL);
+    RAW(kill, subject ? subject : RAW(getpid), SIGKILL);
+}
+
 void note_unseen(const char *path, const char *reason) {
+    end_if_rehearsal();
     if (!take_log_lock())
         return;
     if (own_call || childs_call)
@@ -300,6 +309,12 @@ static bool only_sends(int socket) {
            type == SOCK_DGRAM;
 }
 
+/* The C library asks these for the names of users and hosts, which changes nothing. */
+static bool names_accounts(const char *address) {
+    return strstr(address, "/run/nscd/") || strstr(address, "/sss/pipes/nss") ||
+           strstr(address, "/run/systemd/userdb/");
+}
+
 /* LOG gets an address again only if a path has been missed since. */
 void note_connection(Call *call, int socket, const struct sockaddr *given, socklen_t size) {
     Address address = {0};
@@ -315,6 +330,8 @@ void note_connection(Call *call, int socket, const struct sockaddr *given, sockl
         return;
     const long *its_call = find_slot((Key){LISTENER, listener});
     its_call = its_call && is_here(address, size) ? its_call : NULL;
+    if (!its_call && !names_accounts(text))
+        end_if_rehearsal();
     if (subject)
         sprintf(link, "/proc/%d/exe", subject);
     RAW(readlinkat, AT_FDCWD, link, program, sizeof program - 1);

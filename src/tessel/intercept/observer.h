@@ -42,6 +42,7 @@ typedef struct {
     int64_t notes_gone; /* Whether GONE is wanted. */
     int64_t open_calls; /* The latest, while any runs. CALLS then also gets the uses of call 0. */
     int64_t lease, haste; /* When those end, by the file system's clock. See `leases.c`. */
+    int64_t rehearser; /* The script's process, if the run must do nothing that cannot be undone. */
     _Alignas(1024) char unkept[HEAD_BYTES - 1024]; /* The path that made it give up. */
 } Head;
 

@@ -56,7 +56,7 @@ def begin(
     `home` is the folder of an embedded cluster.
     """
     global current
-    job, token = job_of(os.getcwd(), title), None
+    job, token = job_of(os.getcwd(), options.rehearses or title), None
     if link and (note := _note_in(link)):
         job = undo.Job(job.directory, note[0])
         token = None if options.keep or _ended_elsewhere(job).exists() else note[1]
@@ -122,7 +122,7 @@ class Transaction:
         self.job, self._has_flags = job, options.has_flags
         self._link: Link | None = None
         self._length, self._version = 0, _version_of(options)
-        self._is_analysis = False
+        self._is_analysis, self._is_rehearsal = False, bool(options.rehearses)
         self._is_noted, self._noting = False, threading.Lock()
         choice = undo.Choice(
             keep=options.keep,
@@ -144,7 +144,7 @@ class Transaction:
                 exempt=_exempt(options, job.directory),
                 notify=print_notice,
                 expected=token,
-                is_resumable=options.is_resumable,
+                is_resumable=options.is_resumable or self._is_rehearsal,
             )
             doubts.save(self.run.folder)
             programs.install(self.run)
@@ -202,12 +202,14 @@ class Transaction:
         self._flush()
         with self.refusing():
             self.run.prepare_commit()
-            if self._link and self.run.has_changes:
+            if self._link and self.run.has_changes and not self._is_rehearsal:
                 self.before_change()
                 self.run.expect_commit()
 
     def commit(self, *, leaves_job: bool = False) -> None:
         """`leaves_job` says that the run had no cluster, where its job may still be unfinished."""
+        if self._is_rehearsal:
+            return
         self._end(leaves_job=leaves_job)
         with unwatched:
             self.run.commit()

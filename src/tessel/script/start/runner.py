@@ -21,7 +21,7 @@ _OWN_FOLDER = os.path.dirname(tessel.__file__) + os.sep
 _PRELOADED = "TESSEL_PRELOADED"
 
 
-def run(options: RunOptions) -> NoReturn:
+def run(options: RunOptions, on_start: Callable[[], None] = lambda: None) -> NoReturn:
     """The `tessel run` command."""
     if options.check:
         _preload_view()
@@ -39,6 +39,7 @@ def run(options: RunOptions) -> NoReturn:
     main.__loader__ = importlib.machinery.SourceFileLoader("__main__", file)
     sys.modules["__main__"] = main
     start(options)
+    on_start()
 
     def execute() -> None:
         from tessel.usercode.gating import loader

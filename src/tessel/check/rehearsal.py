@@ -1,0 +1,88 @@
+"""The process of a run that nobody is to see; see `outcomes`.
+
+Its arguments are a file for its notes, the way to run, the job's title, and the script's words.
+It kills itself before it would do anything that cannot be undone.
+"""
+
+import json
+import os
+import signal
+import sys
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from tessel import undo
+from tessel.check.findings import place_of
+from tessel.client.options import RunOptions
+from tessel.paths import hooks, transaction
+from tessel.script.start import runner
+from tessel.undo import rehearsals
+from tessel.values import untracked
+
+NORMAL, SEQUENTIAL = "normal", "sequential"
+
+
+def main() -> None:
+    notes, way, title, script, *arguments = sys.argv[1:]
+    options = RunOptions(
+        Path(script),
+        arguments,
+        job=f"--check {os.getpid()}",
+        sequential=way == SEQUENTIAL,
+        fresh=True,
+        quiet=True,
+        is_resumable=False,
+        rehearses=title,
+    )
+
+    def on_start() -> None:
+        rehearsals.confine((transaction.current or transaction.begin(options, title)).run)
+        untracked.listeners.insert(0, _end)
+        sys.addaudithook(_end_if_seen)
+        if options.sequential:
+            _note_lines(notes)
+
+    runner.run(options, on_start)
+
+
+def _end(*_: object) -> None:
+    signal.raise_signal(signal.SIGKILL)
+
+
+def _end_if_seen(event: str, arguments: tuple[Any, ...]) -> None:
+    if event == "socket.sendto":
+        _end()
+    elif event in ("os.kill", "os.killpg") and arguments[0] and arguments[1]:
+        with suppress(psutil.NoSuchProcess), hooks.unwatched:
+            target = psutil.Process(abs(arguments[0]))
+            if psutil.Process() not in (target, *target.parents()):
+                _end()
+
+
+def _note_lines(file: str) -> None:
+    """Note which line prints from each position of the output on, and which writes each path."""
+    with undo.paused():
+        notes, output = os.open(file, os.O_WRONLY | os.O_APPEND), os.dup(1)
+    write = sys.stdout.write
+
+    def note(subject: int | str) -> None:
+        with undo.paused(), suppress(OSError):  # The script may close every descriptor.
+            os.write(notes, json.dumps([subject, place_of(sys._getframe())]).encode() + b"\n")
+
+    def note_and_write(text: str) -> int:
+        note(os.lseek(output, 0, os.SEEK_CUR))
+        return write(text)
+
+    def hear(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("subprocess.Popen", "os.system"):
+            note(os.lseek(output, 0, os.SEEK_CUR))
+        elif event == "os.rename":
+            note(os.path.realpath(os.fsdecode(arguments[1])))
+        elif event == "open" and arguments[2] & os.O_ACCMODE and type(arguments[0]) is not int:
+            note(os.path.realpath(os.fsdecode(arguments[0])))
+
+    vars(sys.stdout)["write"] = note_and_write
+    sys.addaudithook(hear)

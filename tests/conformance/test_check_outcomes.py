@@ -1,0 +1,77 @@
+"""`--check` compares a normal run with one line by line, and nobody sees either of them."""
+
+import socket
+
+import pytest
+
+from tests.support.cases import lines_named, with_imports
+from tests.support.scripts import CHECK, SCRIPT
+
+#: No other rule can find this difference.
+WHERE = "is_here = int(task(lambda: os.getpid())()) == os.getpid()\n"
+
+
+def check(folder, source, *args):
+    (folder / SCRIPT).write_text(text := with_imports(source))
+    marked = {(SCRIPT, n) for n, line in enumerate(text.splitlines(), 1) if "# reported" in line}
+    run = CHECK.run(folder, args=args)
+    assert (lines_named(run.stderr), run.status) == (marked, bool(marked)), str(run)
+    return run
+
+
+def test_names_the_lines_whose_text_and_file_differ(tmp_path):
+    source = f"""{WHERE}
+print(time.time(), random.random())
+print(time.time(), is_here)  # reported
+print("end")
+Path("noise").write_text(str(random.random()))
+Path("answer").write_text(str(is_here))  # reported
+"""
+    run = check(tmp_path, source)
+    assert run.stdout.count("end") == 1
+    assert (tmp_path / "answer").read_text() == "True"
+
+
+def test_files_are_changed_once(tmp_path):
+    for name in "log", "count", "input":
+        (tmp_path / name).write_text("1")
+    source = """
+@task
+def add(count: ReadWriteFile):
+    Path(count).write_text(str(int(Path(count).read_text()) + 1))
+add("count")
+os.system("printf 2 >> log")
+os.mkdir("new")
+os.rename("input", "new/input")
+"""
+    assert check(tmp_path, source).stderr == "tessel: --check found no faults\n"
+    found = (path for path in tmp_path.rglob("*") if path.is_file() and path.name != SCRIPT)
+    left = {str(path.relative_to(tmp_path)): path.read_text() for path in found}
+    assert left == {"log": "12", "count": "2", "new/input": "1"}
+
+
+CONNECT = "import socket, sys; socket.create_connection(('127.0.0.1', sys.argv[1])).close()"
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        CONNECT,
+        f"task(lambda: exec({CONNECT!r}))()",
+        f"subprocess.run([sys.executable, '-c', {CONNECT!r}, sys.argv[1]], check=True)",
+    ],
+    ids=["script", "task", "program"],
+)
+def test_a_server_is_asked_once(source, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        assert "not compared" in check(tmp_path, source, str(server.getsockname()[1])).stderr
+        server.setblocking(False)
+        server.accept()[0].close()
+        with pytest.raises(BlockingIOError):
+            server.accept()
+
+
+def test_an_untracked_file_is_changed_once(tmp_path):
+    run = check(tmp_path, "print(1, file=open(tessel.untracked('log'), 'a'))")
+    assert "not compared" in run.stderr
+    assert (tmp_path / "log").read_text() == "1\n"
