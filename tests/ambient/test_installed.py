@@ -41,7 +41,7 @@ def site(tmp_path_factory):
     return folder
 
 
-@cases("steps", "settings", "objects")
+@cases("steps", "settings", "objects", "routines")
 def test_made_up_library(case, site, cluster, tmp_path):
     script = f"import sys; sys.path.append({str(site)!r})\n{case.files[SCRIPT]}"
     case = Case(case.name, case.files | {SCRIPT: script})

@@ -2,6 +2,8 @@
 
 import sys
 
+import pytest
+
 from tests.support.scripts import Runner, write_files
 
 TASKS = """
@@ -132,3 +134,29 @@ print([shell.run_cell(cell, store_history=True) for cell in {cells!r}][-1].error
     runner = python(cluster, "-c")
     outcome = runner.run(tmp_path, shell, env={"IPYTHONDIR": str(tmp_path / "ipython")})
     assert outcome.stdout.startswith("the task draws from the global generator"), str(outcome)
+
+
+PROFILE = "-m cProfile -o /dev/null"
+DRAW = "import tessel\nprint(float(tessel.task(lambda: random.random())()) < 1)\n"
+
+
+@pytest.mark.parametrize(
+    ("host", "start", "is_seeded"),
+    [
+        ("-c", "import random; random.seed('a long text' * 999)", True),
+        ("-c", "import tessel, random; random.seed(1)", True),
+        ("-c", "import tessel, random", False),
+        ("-c", "import random, tessel; random.seed()", False),
+        (PROFILE, "import random; [random.seed][0]('one')", True),
+        (PROFILE, "import random; random.setstate(random.Random().getstate())", True),
+        (PROFILE, "import random", False),
+        (PROFILE, "from numpy import random; [random.seed][0](1)", True),
+        (PROFILE, "from numpy import random; random.set_state(random.MT19937().state)", True),
+        (PROFILE, "from numpy import random; random.rand(5000)", False),
+    ],
+)
+def test_other_host_seeds_before_the_first_call(host, start, is_seeded, cluster, tmp_path):
+    write_files(tmp_path, {"mine.py": (text := f"{start}\n{DRAW}")})
+    outcome = python(cluster, *host.split()).run(tmp_path, text if host == "-c" else "mine.py")
+    assert ("draws from the global generator" in outcome.stderr) == is_seeded, str(outcome)
+    assert outcome.stdout.startswith("True\n") != is_seeded, str(outcome)

@@ -25,6 +25,8 @@ from tessel.values._guard import Guard
 PLACE = "=generator "  #: No environment variable can start like this.
 #: Among the `seeded`, while `numpy.random` has a bit generator that cannot be watched.
 REPLACED = "numpy.random.set_bit_generator"
+#: Among the `seeded`, after the name of one that may have been seeded before Tessel was there.
+EARLY = " before the import"
 _STATE_BYTES = 625 * 4  # A Mersenne Twister's words, and its position in them.
 
 
@@ -36,7 +38,7 @@ class GlobalGenerator:
         self.place = PLACE + self.name  #: Its name in events.
         self.reseeded = False  #: Whether there has been a seeding since `mark`.
         self.drew_first = False  #: Whether there was a draw before the first of those.
-        self._owner = owner  # Held, so that its state stays where it is.
+        self.owner = owner  #: Held, so that its state stays where it is.
         self._state = memoryview((ctypes.c_char * _STATE_BYTES).from_address(address)).cast("B")
         self._marked = bytearray(self._state)
         #: Says whether the state differs from that at the last `mark`.
@@ -68,9 +70,10 @@ class GlobalGenerator:
         self.set_seeded(False)
         self.mark()
 
-    def set_seeded(self, repeatable: bool) -> None:
+    def set_seeded(self, repeatable: bool, *, is_early: bool = False) -> None:
         global seeded
-        seeded = tuple(sorted({*seeded, self.name} if repeatable else {*seeded} - {self.name}))
+        own = self.name, self.name + EARLY
+        seeded = tuple(sorted({*seeded}.difference(own).union(own[: repeatable + is_early])))
 
     def before_seeding(self) -> None:
         self.drew_first |= not self.reseeded and self.moved()

@@ -193,7 +193,13 @@ class Guest:
                 )
             if generator.drew_first or (moved and not generator.reseeded):
                 hooks.tell("saw", generator.place, "")
-                if generator.name in self._script_seeded:
+                if generator.name + generators.EARLY in self._script_seeded:
+                    errors.misuse(
+                        f"the task draws from the global generator of {generator.name}, which may"
+                        f" have been seeded before `import tessel`, {_ADVICE}. If it has no seed,"
+                        " import Tessel first, or call its seed() with no argument"
+                    )
+                elif generator.name in self._script_seeded:
                     errors.misuse(
                         f"the task draws from the global generator of {generator.name}, which the"
                         f" script has seeded, {_ADVICE}"

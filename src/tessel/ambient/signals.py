@@ -3,24 +3,33 @@
 A signal that the script ignores is ignored by tasks and their programs. Most others come from
 outside, and are meant for the script, so its handlers travel only once a task seems to send one. A
 task that gets such a signal after all dies of it, which the run reports. A signal that would pass
-unnoticed always has its handler.
+unnoticed always has its handler. If that cannot travel, a task that gets the signal is refused.
 """
 
 import contextlib
+import ctypes
 import functools
 import os
 import signal
 import sys
 from collections.abc import Set
+from types import FunctionType
 from typing import Any
 
 from tessel.ambient import patches
+from tessel.ambient.installed import settings
 from tessel.ambient.tables import Table, announce
-from tessel.values import hooks
+from tessel.values import errors, hooks
+from tessel.values._guard import Guard
 from tessel.values.modules import is_user_module
 
 _TIMERS = signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF
-_HARMLESS = "SIGCHLD", "SIGCONT", "SIGPIPE", "SIGURG", "SIGWINCH", "SIGXFSZ"
+_HARMLESS = (
+    *(signal.SIGCHLD, signal.SIGCONT, signal.SIGPIPE),
+    *(signal.SIGURG, signal.SIGWINCH, signal.SIGXFSZ),
+)
+#: Gives the address of a signal's handler, also if compiled code has set it, or else 0 or 1.
+_address_of = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.c_int)(("PyOS_getsig", ctypes.pythonapi))
 _inherited = {int(each): signal.getsignal(each) for each in signal.Signals}
 _expected: set[int] = set()
 _IGNORED = "ignored"
@@ -44,27 +53,56 @@ def expect(called: Set[str]) -> None:
 
 
 def _portable(number: int) -> Any:
-    """None stands for whatever the other process has."""
-    if (handler := signal.getsignal(number)) is _inherited[number]:
+    """None stands for whatever the other process has, and a name for a handler that stays."""
+    if _is_compiled(number):
+        return _name_of(number)
+    handler = signal.getsignal(number)
+    if not callable(handler) and handler is _inherited[number]:
         return None
     if handler is signal.SIG_IGN:  # A worker must be able to wait for its children.
         return None if number == signal.SIGCHLD else _IGNORED
-    if number in _TIMERS:
-        is_needed = number in _expected and callable(handler)
-    else:
-        is_harmless = signal.Signals(number).name in _HARMLESS
-        is_needed = (number in _expected or is_harmless) and _is_users(handler)
-    return handler if is_needed and patches.can_travel(handler) else None
+    function = handler.func if type(handler) is functools.partial else handler
+    module = getattr(function, "__module__", None) or ""
+    if not callable(handler) or module.partition(".")[0] in ("tessel", "_signal"):
+        return None
+    is_users = module in sys.modules and is_user_module(sys.modules[module])
+    # A library's method or closure would act on a copy of its object, which nobody looks at.
+    is_plain = type(handler) is FunctionType and not handler.__closure__
+    is_needed = number in _expected or number in _HARMLESS
+    may_go = is_needed and (is_users or is_plain or number in _TIMERS)
+    return handler if may_go and patches.can_travel(handler) else _name_of(number)
 
 
-def _is_users(handler: Any) -> bool:
-    """A library's handler is for that library's own children, or its event loop."""
-    handler = handler.func if type(handler) is functools.partial else handler
-    home = sys.modules.get(getattr(handler, "__module__", None) or "")
-    return home is not None and is_user_module(home)
+def _is_compiled(number: int) -> bool:
+    is_pythons = number not in _HARMLESS or callable(signal.getsignal(number))
+    return not is_pythons and _address_of(number) > signal.SIG_IGN
+
+
+def _name_of(number: int) -> str:
+    handler = signal.getsignal(number)
+    name = getattr(handler, "__qualname__", type(handler).__name__)
+    return "compiled code" if _is_compiled(number) else f"`{name}`"
+
+
+def _keep(_: Any, guard: Guard) -> None:
+    """Nothing announces a handler that a library's compiled code sets."""
+    for number in _HARMLESS if settings.watched and not hooks.in_worker else ():
+        guard.expect_equal(functools.partial(_address_of, int(number)), _address_of(number))
+
+
+def _refuse(name: str, number: int, _: object) -> None:
+    errors.misuse(
+        f"the task gets {signal.Signals(number).name}, and the script's handler, {name}, cannot"
+        " run in a worker. Have the task set the handler, or take it away before the call"
+    )
 
 
 def _handle(_: Any, number: int, wanted: Any) -> None:
+    if type(wanted) is str and wanted != _IGNORED:
+        usual = _displaced.get(number, signal.getsignal(number))
+        is_fatal = number not in _HARMLESS and usual is signal.SIG_DFL
+        is_here_too = number not in _displaced and wanted == _name_of(number)  # From an import.
+        wanted = None if is_fatal or is_here_too else functools.partial(_refuse, wanted)
     with contextlib.suppress(ValueError):  # Only the main thread can.
         if wanted is not None:
             old = signal.signal(number, signal.SIG_IGN if wanted == _IGNORED else wanted)
@@ -82,7 +120,9 @@ def _lower(_: Any, __: str, by: int) -> None:
             os.setpriority(os.PRIO_PROCESS, 0, _first_priority + by)
 
 
-HANDLERS = Table("signal", lambda _: {number: _portable(number) for number in _inherited}, _handle)
+HANDLERS = Table(
+    "signal", lambda _: {number: _portable(number) for number in _inherited}, _handle, keep=_keep
+)
 PRIORITY = Table(
     "os", lambda _: {"lowered": os.getpriority(os.PRIO_PROCESS, 0) - _first_priority}, _lower
 )

@@ -103,9 +103,10 @@ def _is_run_as_script() -> bool:
 
 def gate_notebook() -> None:
     """Rewrite the code that IPython runs from now on, and the modules that it imports."""
+    from tessel.script.start import before_import
+
     if shell := ipython():
         from tessel.script.ambient.installed import watching
-        from tessel.script.start import before_import
         from tessel.usercode.gating import loader
         from tessel.usercode.gating.cells import gate_compiler
 
@@ -116,6 +117,8 @@ def gate_notebook() -> None:
         loader.gate_imports()
         loader.note_running_cell()
         shell.showtraceback = functools.partial(_show_traceback, shell.showtraceback)
+    else:
+        before_import.catch_up_with_seeds()
 
 
 def _show_traceback(show: Callable[..., None], *arguments: Any, **options: Any) -> None:
