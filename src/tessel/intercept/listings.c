@@ -9,6 +9,7 @@
 #include <ftw.h>
 #include <glob.h>
 #include <pthread.h>
+#include <stddef.h>
 
 typedef struct Listing {
     struct Listing *next;
@@ -60,13 +61,48 @@ static int add_entry(const struct dirent64 *entry, void *context) {
     return 0;
 }
 
+static int by_name(const void *one, const void *other) {
+    return strcmp((*(struct dirent *const *)one)->d_name, (*(struct dirent *const *)other)->d_name);
+}
+
+static bool is_on_disk(const Place *folder, const char *name) {
+    char path[PATH_MAX + NAME_MAX + 2];
+    struct stat status;
+    strcpy(stpcpy(stpcpy(path, folder->name), "/"), name);
+    return folder->side != PRIVATE && status_of(path, &status);
+}
+
+/* Names in the private tree come last. If that is on another file system than the job's folder,
+ * its order is of no use, and differs from node to node. */
+static int sort_private_names(Listing *listing, const Place *folder) {
+    size_t count = 0, most = listing->size / offsetof(struct dirent, d_name);
+    struct dirent **entries = malloc(most * sizeof *entries + listing->size);
+    if (!entries)
+        return -1;
+    char *copy = memcpy(entries + most, listing->entries, listing->size);
+    for (size_t at = 0; at < listing->size; at += entries[count++]->d_reclen)
+        entries[count] = (struct dirent *)(copy + at);
+    size_t first = count;
+    char *end = listing->entries + listing->size;
+    while (first && !is_on_disk(folder, entries[first - 1]->d_name))
+        end -= entries[--first]->d_reclen;
+    qsort(entries + first, count - first, sizeof *entries, by_name);
+    for (; first < count; first++)
+        end = mempcpy(end, entries[first], entries[first]->d_reclen);
+    free(entries);
+    return 0;
+}
+
 static DIR *merge(DIR *stream, const Place *folder) {
     struct stat own;
     int error = errno;
-    bool may_be_split = folder->name && folder->side != PRIVATE;
-    if (stream && (is_listed(folder) || (may_be_split && status_of(folder->private, &own)))) {
+    bool may_rearrange = stream && folder->name && (folder->side != PRIVATE || sorts_names());
+    bool has_private = may_rearrange && status_of(folder->private, &own);
+    if (has_private || (stream && is_listed(folder))) {
         Listing *listing = calloc(1, sizeof *listing);
         if (!listing || each_name(folder, add_entry, listing) < 0)
+            return NULL;
+        if (has_private && sorts_names() && sort_private_names(listing, folder) < 0)
             return NULL;
         listing->stream = stream;
         take_lock();

@@ -39,7 +39,8 @@ typedef struct {
     dev_t device;        /* Of the private tree. */
     uint32_t root_length;
     char root[ROOT_MAX];
-    uint32_t signals; /* How many the call has sent. */
+    uint32_t signals;     /* How many the call has sent. */
+    uint32_t sorts_names; /* See `listings.c`. */
     struct {
         pid_t process, parent;
         int signal;
@@ -222,6 +223,13 @@ int need_turn(void) {
 unsigned count_denial(void) { return __atomic_add_fetch(&table->denials, 1, __ATOMIC_ACQ_REL); }
 
 int count_wants(int change) { return __atomic_add_fetch(&table->wants, change, __ATOMIC_ACQ_REL); }
+
+void tessel_view_set_job_folder(const char *folder) {
+    struct stat status;
+    table->sorts_names = !status_of(folder, &status) || status.st_dev != table->device;
+}
+
+bool sorts_names(void) { return table->sorts_names; }
 
 mode_t usual_permissions(void) { return table->usual; }
 

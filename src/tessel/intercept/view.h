@@ -189,6 +189,7 @@ unsigned add_state(unsigned state); /* Returns what it was. */
 int need_turn(void);
 unsigned count_denial(void); /* Returns the new count. */
 mode_t usual_permissions(void);
+bool sorts_names(void);
 int count_wants(int change); /* Of stand-ins' content. Returns the new count. */
 bool is_viewing(void);
 const char *view_root(void);

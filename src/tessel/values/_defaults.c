@@ -15,6 +15,7 @@ typedef struct {
 } View; /* Of a dict's keys, values or items. */
 
 static PyObject *listeners; /* By the id of a table, for as long as that lives. */
+static PyObject *views;     /* The ids of the living views of tables, from Python 3.13. */
 static PyObject *OUR_MODULES;
 static PyTypeObject *Table;
 static destructor free_table;
@@ -137,6 +138,73 @@ static int tell_of_view(PyObject *view) {
     int is_ours = name && PyUnicode_Check(name) &&
                   PyUnicode_Tailmatch(name, OUR_MODULES, 0, PY_SSIZE_T_MAX, -1) == 1;
     return !is_ours && tell_of_listing(table, NULL, 0);
+}
+
+/* From Python 3.13, `list` reads the table behind a view without asking the view. */
+#define HAS_QUIET_VIEWS (PY_VERSION_HEX >= 0x030D0000)
+
+static void file_view(PyObject *view) {
+    PyObject *table = view ? ((View *)view)->table : NULL;
+    if (table && !PyDict_CheckExact(table) && PyObject_TypeCheck(table, Table)) {
+        PyObject *id = PyLong_FromVoidPtr(view);
+        if (id) {
+            PySet_Add(views, id);
+            Py_DECREF(id);
+        }
+    }
+}
+
+static void forget_view(PyObject *view) {
+    PyObject *id = PySet_GET_SIZE(views) ? PyLong_FromVoidPtr(view) : NULL;
+    if (id) {
+        PySet_Discard(views, id);
+        Py_DECREF(id);
+    }
+}
+
+#define DEFINE_COUNT(kind, name)                                                                   \
+    static PyCFunction make_##kind;                                                                \
+    static destructor free_##kind;                                                                 \
+    static PyObject *make_and_file_##kind(PyObject *table, PyObject *unused) {                     \
+        PyObject *view = make_##kind(table, unused);                                               \
+        file_view(view);                                                                           \
+        return view;                                                                               \
+    }                                                                                              \
+    static void forget_and_free_##kind(PyObject *view) {                                           \
+        forget_view(view);                                                                         \
+        free_##kind(view);                                                                         \
+    }                                                                                              \
+    static void count_##kind(void) {                                                               \
+        PyMethodDef *method = ((PyMethodDescrObject *)old_##name)->d_method;                       \
+        make_##kind = method->ml_meth;                                                             \
+        method->ml_meth = make_and_file_##kind;                                                    \
+        free_##kind = PyDict##kind##_Type.tp_dealloc;                                              \
+        PyDict##kind##_Type.tp_dealloc = forget_and_free_##kind;                                   \
+    }
+DEFINE_COUNT(Keys, keys)
+DEFINE_COUNT(Values, values)
+DEFINE_COUNT(Items, items)
+
+static PyObject *count_views(PyObject *module, PyObject *get_objects) {
+    if (!HAS_QUIET_VIEWS || !free_table || make_Keys) {
+        Py_RETURN_NONE;
+    }
+    count_Keys();
+    count_Values();
+    count_Items();
+    PyObject *all = PyObject_CallNoArgs(get_objects);
+    for (Py_ssize_t at = 0; all && at < PyList_Size(all); at++) {
+        PyObject *each = PyList_GET_ITEM(all, at);
+        if (PyDictViewSet_Check(each) || PyDictValues_Check(each)) {
+            file_view(each);
+        }
+    }
+    return has_failed(all) ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *table_behind(PyObject *module, PyObject *id) {
+    PyObject *table = PySet_Contains(views, id) == 1 ? ((View *)PyLong_AsVoidPtr(id))->table : NULL;
+    return Py_NewRef(table ? table : Py_None);
 }
 
 /* A view may have been taken before the table had a listener. */
@@ -292,17 +360,23 @@ static PyObject *add_listener(PyObject *module, PyObject *args) {
     return status ? NULL : Py_NewRef(Py_None);
 }
 
-static PyMethodDef functions[] = {{"listen", add_listener, METH_VARARGS}, {NULL}};
+static PyMethodDef functions[] = {
+    {"listen", add_listener, METH_VARARGS},
+    {"count_views", count_views, METH_O},
+    {"table_behind", table_behind, METH_O},
+    {NULL},
+};
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.values._defaults", NULL, -1,
                                  functions};
 
 PyMODINIT_FUNC PyInit__defaults(void) {
     Table = (PyTypeObject *)import_from("collections", "defaultdict");
-    int is_ready =
-        Table && (listeners = PyDict_New()) && (OUR_MODULES = PyUnicode_FromString("tessel."));
+    int is_ready = Table && (listeners = PyDict_New()) && (views = PySet_New(NULL)) &&
+                   (OUR_MODULES = PyUnicode_FromString("tessel."));
     PyObject *module = is_ready ? PyModule_Create(&definition) : NULL;
-    if (module != NULL && PyModule_AddObjectRef(module, "listeners", listeners) < 0) {
+    if (module != NULL && (PyModule_AddObjectRef(module, "listeners", listeners) < 0 ||
+                           PyModule_AddObjectRef(module, "views", views) < 0)) {
         Py_CLEAR(module);
     }
     return module;

@@ -1,3 +1,4 @@
+from collections.abc import Callable
 from typing import Any, Protocol
 
 class Listener(Protocol):
@@ -16,4 +17,12 @@ class Listener(Protocol):
 #: By the id of a `defaultdict`. An entry goes with its table.
 listeners: dict[int, Any]
 
+#: The ids of tables' living views, if `list` can read those unheard, as it can from Python 3.13.
+views: set[int]
+
 def listen(table: Any, listener: Listener, /) -> None: ...
+def count_views(get_objects: Callable[[], list[Any]], /) -> None:
+    """Keep `views` from now on. Call it after `listen`."""
+
+def table_behind(view: int, /) -> Any:
+    """Return None if that view has gone."""

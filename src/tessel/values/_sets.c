@@ -18,6 +18,13 @@ static PyObject *slots_of(PyObject *module, PyObject *value) {
     return slots;
 }
 
+static PyObject *finger_of(PyObject *module, PyObject *value) {
+    if (!PyAnySet_Check(value)) {
+        return PyErr_Format(PyExc_TypeError, "not a set");
+    }
+    return PyLong_FromSsize_t(((PySetObject *)value)->finger);
+}
+
 static void release(setentry *table, Py_ssize_t size) {
     for (Py_ssize_t at = 0; at < size; at++) {
         if (table[at].key != removed) {
@@ -29,7 +36,8 @@ static void release(setentry *table, Py_ssize_t size) {
 static PyObject *arrange(PyObject *module, PyObject *args) {
     PySetObject *set;
     PyObject *slots;
-    if (!PyArg_ParseTuple(args, "OO!", &set, &PyTuple_Type, &slots)) {
+    Py_ssize_t finger = 0;
+    if (!PyArg_ParseTuple(args, "OO!|n", &set, &PyTuple_Type, &slots, &finger)) {
         return NULL;
     }
     Py_ssize_t size = PyTuple_GET_SIZE(slots), used = 0, fill = 0;
@@ -65,6 +73,7 @@ static PyObject *arrange(PyObject *module, PyObject *args) {
     set->mask = size - 1;
     set->used = used;
     set->fill = fill;
+    set->finger = finger;
     release(old, old_size);
     if (old != small) {
         PyMem_Free(old);
@@ -74,6 +83,7 @@ static PyObject *arrange(PyObject *module, PyObject *args) {
 
 static PyMethodDef functions[] = {
     {"slots_of", slots_of, METH_O},
+    {"finger_of", finger_of, METH_O},
     {"arrange", arrange, METH_VARARGS},
     {NULL},
 };

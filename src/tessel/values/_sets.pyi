@@ -3,5 +3,8 @@ from typing import Any
 def slots_of(value: set[Any] | frozenset[Any], /) -> list[Any]:
     """Return its hash table. A slot that was never used is None, and an emptied one is `...`."""
 
-def arrange(value: set[Any] | frozenset[Any], slots: tuple[Any, ...], /) -> None:
+def finger_of(value: set[Any] | frozenset[Any], /) -> int:
+    """Return the slot from which its next `pop` searches."""
+
+def arrange(value: set[Any] | frozenset[Any], slots: tuple[Any, ...], finger: int = 0, /) -> None:
     """Give it such a table."""

@@ -113,15 +113,11 @@ class Decoder:
         if not is_filled and (not value or value != set(items)):  # Untouched, it keeps its order.
             value.clear()
             value.update(items)
-        for table in node[2:]:
-            sets.restore(value, items, table)
-        return value
+        return sets.restore(value, items, *node[2:]) if len(node) > 2 or self.targets else value
 
     def _frozenset(self, node: Node) -> Any:
         value = frozenset(items := self.each(node[1]))
-        for table in node[2:]:
-            sets.restore(value, items, table)
-        return self._wrap(value)
+        return self._wrap(sets.restore(value, items, *node[2:]) if len(node) > 2 else value)
 
     def _input(self, node: Node) -> Any:
         value = self.member(node[1], node[2])

@@ -27,7 +27,7 @@ import cloudpickle
 import numpy as np
 
 from tessel.cpython.instances import own_dict
-from tessel.values import _defaults, arrays, caches, finalizers, foreign, handles, hooks
+from tessel.values import _defaults, arrays, caches, finalizers, foreign, handles, hooks, sets
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import by_class, find_compiled, find_import, is_user_class
 
@@ -278,7 +278,9 @@ def _slots(cls: type) -> dict[str, Any]:
 def _contents(value: Any, base: Any) -> Any:
     if issubclass(base, dict):
         return list((dict if base is collections.defaultdict else base).items(value))
-    return (set if base is set else list)(base.__iter__(value))
+    if base in (set, frozenset):
+        return sets.arranged_as(base(base.__iter__(value)), value)
+    return list(base.__iter__(value))
 
 
 def _set_contents(value: Any, base: Any, contents: Any) -> None:
@@ -290,8 +292,11 @@ def _set_contents(value: Any, base: Any, contents: Any) -> None:
     if issubclass(base, dict):
         for key, item in contents:
             base.__setitem__(value, key, item)
+    elif base is set:
+        base.update(value, contents)
+        sets.arranged_as(value, contents)
     else:
-        (base.update if base is set else base.extend)(value, contents)
+        base.extend(value, contents)
 
 
 def _reduce_as_pickle_does(value: Any) -> Any:
@@ -306,8 +311,7 @@ def reduce_instance(value: Any) -> Reduction:
     if base is object:
         return _new, (cls,), (None, names), None, None, _fill
     if base in _VALUES:
-        content = base(base.__iter__(value)) if base is frozenset else base.__getnewargs__(value)
-        arguments = (content,) if base is frozenset else content
+        arguments = (_contents(value, base),) if base is frozenset else base.__getnewargs__(value)
         return _new, (cls, *arguments), (None, names) if names else None, None, None, _fill
     if cls.__dictoffset__ and own_dict(value) is None:
         names = None  # A mapping that is its own `__dict__`.

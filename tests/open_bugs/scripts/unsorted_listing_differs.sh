@@ -1,5 +1,6 @@
-#: Wrong answers
-#: In a task, an unsorted `os.listdir` or `glob` of a declared folder has the order of the node's disk, and not of the script's. Sort it.
+#: Proven limits
+#: In a task, an unsorted `os.listdir` or `glob` may give declared and new files in another order than in the script. They come by name, or in
+#: the file system's order if the node keeps its data on that of the job's folder. Line by line, too, the order depends on the disk. Sort it.
 #: Shows: FAULT: the task listed
 # The job's folder is in memory, where a listing goes by the order of writing. Line by line there, the task lists as the script does.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

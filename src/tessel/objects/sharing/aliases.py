@@ -182,6 +182,8 @@ class Aliases:
         written, groups, tokens, lent = encoder.written_objects, NO_GROUPS, _NO_TOKENS, _NO_OBJECTS
         if encoder.objects:
             self.defaults.note_call(ticket, site, encoder)
+        if self.defaults.views:
+            self.defaults.await_viewed()
         if writes:
             keeper.last_writer = ticket
             if len(writes) == 1:

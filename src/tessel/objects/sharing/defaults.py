@@ -6,6 +6,7 @@ does something that depends on its keys, so calls do not depend on when reports 
 """
 
 import contextlib
+import gc
 import os
 import sys
 import threading
@@ -133,6 +134,7 @@ class Defaults:
         self._likely_keys: Set[int] = frozenset()  # The next call's, as ids.
         self._adds_singles: dict[Site, bool] = {}  # As far as has been seen.
         self.awaited: list[Any] = []  #: Tables to bring up to date at once after the last call.
+        self.views = _defaults.views  #: If there are any, each call needs `await_viewed`.
         #: Keys of those tables, each after the last ticket that can need it.
         self._expiring: deque[tuple[int, int]] = deque()
         self._wanted: dict[Site, dict[Place, Given]] = {}  # By the last call that ran again.
@@ -169,6 +171,9 @@ class Defaults:
             self._copies[ticket] = copies
             self._noted.notify()
         self._expire([ticket])
+
+    def await_viewed(self) -> None:
+        self.awaited += map(_defaults.table_behind, [*self.views])
 
     def after_call(self) -> None:
         tables, self.awaited = self.awaited, []
@@ -266,6 +271,7 @@ class Defaults:
         if id(table) not in _defaults.listeners:
             copy = copy._replace(size=dict.__len__(table))
             _defaults.listen(table, _Listener(copy, self._link.next_ticket - 1, self._on_use))
+            _defaults.count_views(gc.get_objects)
         listener: _Listener = _defaults.listeners[id(table)]
         return listener
 

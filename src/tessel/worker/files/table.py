@@ -100,6 +100,9 @@ class Table:
         """It grows while a task keeps listing a folder, or looking for a missing file."""
         return self.state[_POLLS]
 
+    def set_job_folder(self, folder: str) -> None:
+        self._library.tessel_view_set_job_folder(os.fsencode(folder))
+
     def set_usual(self, permissions: int) -> None:
         self.state[_USUAL] = permissions
 

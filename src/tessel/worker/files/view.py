@@ -57,6 +57,7 @@ class View:
                 os.chdir(directory)
         if origin.directory != self._start or not is_here:
             self._start = origin.directory
+            self.table.set_job_folder(self._start)
             self._renew_marks()
 
     def declare(self, paths: Collection[str], folders: set[str], missing: set[str]) -> None:
