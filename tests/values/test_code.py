@@ -100,9 +100,3 @@ def test_node_with_other_software_is_refused(position, claim, message):
     node = prepare_node(position, claim)
     assert node.returncode != 0
     assert message in node.stderr.decode()
-
-
-def test_node_with_another_processor_warns():
-    node = prepare_node(6, ["sve3"])
-    assert node.returncode == 0
-    assert "sve3" in node.stderr.decode()

@@ -8,6 +8,7 @@ The spool alone is called directly, since what is on it decides the very next li
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from tessel.core import processors
 from tessel.core.adoptions import Adoptions
 from tessel.core.blobs import Blobs
 from tessel.core.commits import Commits
@@ -74,8 +75,13 @@ class Master:
         now: float,
         keep: int = 0,
         old_results: str = "",
+        processor: str = "",
+        may_mix: bool = False,
     ) -> None:
-        """`keep` is the most bytes that the job may keep for `--reuse`, or 0 without that."""
+        """`keep` is the most bytes that the job may keep for `--reuse`, or 0 without that.
+
+        `processor` is the script's. A run that `may_mix` need not use that of the done tasks.
+        """
         self.now = now  #: The caller keeps it up to date.
         self._window, self._spool = window, spool
         self.outbox = outbox = Outbox()
@@ -87,7 +93,9 @@ class Master:
         self._history = History()
         self.resume = resume = Resume(self.graph, self.ledger, outbox, job.since)
         timings = Timings(self.graph, self.ledger)
+        has_results = False
         for batch in read_batches(self._history.replay(entries)):
+            has_results |= bool(batch.units)
             load_packs(batch, extents, self.copies, now)
             resume.load(batch)
             timings.load(batch)
@@ -115,7 +123,9 @@ class Master:
         self.adoptions = Adoptions(
             job.epoch, self.graph, self.dispatcher, self.commits, self.lineage, forwarding, outbox
         )
-        self.roster = Roster(job, self.graph, self.copies, self.dispatcher, outbox, now)
+        earlier = self.notes.get(processors.NAME) if has_results and not may_mix else None
+        kinds = processors.Processors(processor, earlier, self.ledger, outbox)
+        self.roster = Roster(job, self.graph, self.copies, self.dispatcher, kinds, outbox, now)
         self._laggards = Laggards(self.graph, self.dispatcher, self.roster, self.writers)
         self._reach = Reach(self.copies.hosts, outbox)
         self.deliveries = Deliveries(

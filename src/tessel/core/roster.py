@@ -8,6 +8,7 @@ from tessel.core.dispatch import Dispatcher
 from tessel.core.graph import Graph
 from tessel.core.history import History
 from tessel.core.hosts import Halt, Host
+from tessel.core.processors import Processors
 from tessel.core.step import Outbox
 from tessel.protocol.heads import JobRecord, Member, Needs
 from tessel.protocol.nodes import Attached, Usage
@@ -26,6 +27,7 @@ class Roster:
         graph: Graph,
         copies: Copies,
         dispatcher: Dispatcher,
+        processors: Processors,
         outbox: Outbox,
         now: float,
     ) -> None:
@@ -34,8 +36,9 @@ class Roster:
         self.trusts_ledger = job.epoch == 1
         self.lost: list[str] = []  #: Nodes, for whoever tells the user to take away.
         self._job, self._copies, self._dispatcher, self._outbox = job, copies, dispatcher, outbox
-        self._hosts = copies.hosts
+        self._hosts, self._processors = copies.hosts, processors
         self._members: set[str] = set()
+        self._listed: list[Member] = []
         self.healthy: dict[Host, None] = {}
         self._claims = Claims(graph, dispatcher, self.healthy, outbox, job.id)
         self._began = self._last_usable = now
@@ -45,6 +48,7 @@ class Roster:
 
     def on_members(self, members: list[Member], now: float) -> None:
         self._members = {member.name for member in members}
+        self._listed = members
         for member in members:
             host = self._hosts.get(member.name)
             if host and host.member.address == member.address:
@@ -88,6 +92,8 @@ class Roster:
                 " or start the job afresh, with --fresh."
             )
         self._copies.join(host, attached.packs)
+        if self.has_enough:
+            self._processors.sort_out([host])
         self._claims.join(host)
         if not self._review(now):
             self.refresh(host, now)
@@ -148,13 +154,18 @@ class Roster:
                     self.refresh(host, now)
         self._claims.borrow(now)
         self.cover_kinds()
-        if self.has_enough or not waiting:
+        hosts = self._hosts.values()
+        lack = self._processors.describe_lack(hosts) if self.has_enough and waiting else ""
+        if lack and self.surveyed(now) and not self._processors.was_met:
+            self._processors.choose_again(hosts)
+            self.has_enough, lack = False, ""
+            self._review(now)
+        if (self.has_enough and not lack) or not waiting:
             self._last_usable = now
         elif now - self._last_usable > _NOTICE_SECONDS:
             self._last_usable = float("inf")
-            self._outbox.notify(
-                f"waiting for nodes: outputs need two, and {len(self._hosts)} can be reached"
-            )
+            reason = lack or f"outputs need two, and {len(self._hosts)} can be reached"
+            self._outbox.notify(f"waiting for nodes: {reason}")
 
     def _review(self, now: float) -> bool:
         """Work out what depends on all hosts. Return whether each had to be looked at again."""
@@ -174,6 +185,9 @@ class Roster:
         staying = [host for host in hosts.values() if not host.member.draining]
         gathered = self._gathered and self._returning_since is None
         enough = gathered and self.trusts_ledger and len(staying) >= 2
+        if enough and not self.has_enough:
+            self._processors.choose(self._listed or (host.member for host in staying))
+            self._processors.sort_out(hosts.values())
         all_low = all(host.low_on_space or host.unfit or host.suspect for host in staying)
         if (enough, all_low) == (self.has_enough, self._all_low):
             return False

@@ -18,6 +18,7 @@ from typing import Any
 import msgspec
 import psutil
 
+from tessel.core import processors
 from tessel.core.finding import locate
 from tessel.core.hosts import Halt, Host
 from tessel.core.master import Master, Spool
@@ -43,12 +44,14 @@ from tessel.protocol.framing import Message, ProtocolError
 from tessel.protocol.heads import Member
 from tessel.protocol.insight import Observe
 from tessel.protocol.peeks import Find, Layers
+from tessel.protocol.variables import ignored_variables
 from tessel.protocol.work import Define
 from tessel.store.disk import Disk
 from tessel.store.parts import checksum
 from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Answer, Transfers
+from tessel.system import processor
 from tessel.system.errors import ClusterError
 
 _TICK_SECONDS = 0.02
@@ -198,9 +201,11 @@ class MasterProcess:
             host = own_address([head.host for head in cluster.settings().heads if head.host])
         _, port = await listen((host, 0), credentials, nodes.Read | Find, opened, peers.give)
         spool = Spool((host, port), shelf, transfers)
+        ignored = ignored_variables(start.setup.environment, ())
+        kinds = processor.kind(), bool(ignored.fullmatch(processors.NAME))
         # On a thread, so that a long ledger doesn't make us seem dead to the heads.
         given = start.window, spool, time.monotonic(), start.keep, start.job.old_results
-        master = await asyncio.to_thread(Master, job, _consume(entries), *given)
+        master = await asyncio.to_thread(Master, job, _consume(entries), *given, *kinds)
         master.graph.root = checksum(start.job.folder.path)
         environment = start.setup.environment | start.job.software
         verdict = variables.compare(environment, job.id, master.notes)

@@ -31,6 +31,7 @@ from tessel.protocol.peeks import Tail
 from tessel.store.disk import Disk
 from tessel.store.peers import Peers
 from tessel.store.tiers import TieredDisk
+from tessel.system import processor
 from tessel.system.durable import sync_path
 from tessel.system.locks import lock_if_supported, no_locks
 from tessel.system.removal import discard_folder
@@ -108,7 +109,7 @@ def run_node(
 ) -> None:
     """Serve until SIGTERM, then end the process."""
     directory = DataDirectory(data_dir.absolute(), store_limit, local)
-    member = Member(name, machine, (host, port), slots, memory)
+    member = Member(name, machine, (host, port), slots, memory, processor=processor.kind())
 
     async def serve() -> None:
         stop = asyncio.Event()

@@ -31,6 +31,7 @@ class Member(_Fixed, frozen=True):
     cores: int
     memory: int
     draining: bool = False  #: It is about to leave: move its data, and give it no more work.
+    processor: str = ""  #: See `tessel.system.processor`.
 
 
 class JobRecord(Record):

@@ -27,11 +27,9 @@ from tessel.values.modules import (
 )
 from tessel.values.nodes import MARSHAL_VERSION
 
-_FORMAT = 4
+_FORMAT = 5
 #: These stay the node's even if the user's code names them.
 _NODES_ALONE = re.compile(r"TESSEL_.*|.*_VISIBLE_DEVICES|HOSTNAME|.*TMPDIR|PYTHONHOME")
-#: Those by which math libraries choose their routines.
-_FEATURES = re.compile(r"\b(?:avx2?|avx512(?:f|dq)|fma|asimd|sve2?|GenuineIntel|AuthenticAMD)\b")
 _INSTALLED = re.compile(r"([^-]+)-([^-]+)\.dist-info")
 _VARIABLE = re.compile(r"""["'${]([A-Z][A-Z0-9_]+)\b""")
 _SETTING = re.compile(r"environ(?:\[(?=.*\] =)|\.update\(|\.setdefault\()'?(\w*)")
@@ -53,7 +51,6 @@ def make_setup() -> Setup:
         sorted(set(_libraries())),
         library_folders(),
         inherited | origin.for_workers(),
-        _processor(),
         named,
         origin.directory,
     )
@@ -65,15 +62,9 @@ def adopt(setup: Setup) -> None:
     stamp, *payload = marshal.loads(setup.payload)
     if stamp != _FORMAT:
         raise RuntimeError(f"unknown setup format {stamp}; is this another version of Tessel?")
-    python, versions, libraries, folders, inherited, processor, named, start = payload
+    python, versions, libraries, folders, inherited, named, start = payload
     if python != _python():
         raise RuntimeError(f"the script runs on {python}, but this node has {_python()}")
-    if differences := sorted(set(processor) ^ set(_processor())):
-        print(
-            f"tessel: the processors of {platform.node()} and of the script's machine differ in"
-            f" {', '.join(differences)}, so floats may differ in their last digits",
-            file=sys.stderr,
-        )
     add_library_folders(folders)
     here = installed()
     _versions.update((k, (v, here[k])) for k, v in versions.items() if here.get(k, v) != v)
@@ -151,11 +142,6 @@ def require_same_packages() -> None:
 
 def _python() -> str:
     return f"{platform.python_implementation()} {platform.python_version()}"
-
-
-def _processor() -> list[str]:
-    with open("/proc/cpuinfo", encoding="utf-8") as file:
-        return _FEATURES.findall("".join(itertools.takewhile(str.strip, file)))
 
 
 def _normal(package: str) -> str:
