@@ -90,7 +90,8 @@ def test_a_work_array_may_begin_with_any_bytes(cluster, tmp_path):
     run("fill(GRID.blank, m)", cluster, tmp_path)
 
 
-PROPERTIES = read_table(Path(__file__).with_name("cases") / "properties.txt")
+CASES = Path(__file__).with_name("cases")
+PROPERTIES = *read_table(CASES / "properties.txt"), *read_table(CASES / "openings.txt")
 STOPPED = {case.name: case.files for case in PROPERTIES if case.marked("stops here")}
 
 
@@ -99,11 +100,6 @@ def test_the_same_command_finishes_after_fills_have_differed(name, cluster, tmp_
     expected, stopped = run_with_oracle(cluster.runner, tmp_path, STOPPED[name])
     assert "Run the same command again" in stopped.stderr
     again = cluster.runner.run(tmp_path / "work")
-    if "a-task-empties-it" in name:  # That task now has something to empty, and only reads.
-        assert "Declare it ReadWrite" in again.stderr
-        script = tmp_path / "work" / SCRIPT
-        script.write_text(script.read_text().replace("reset(grid):", "reset(grid: ReadWrite):"))
-        again = cluster.runner.run(tmp_path / "work")
     assert (again.status, again.stdout) == (0, expected.stdout), str(again)
 
 

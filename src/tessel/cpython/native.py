@@ -109,6 +109,14 @@ def set_on_class(cls: type, name: str, attribute: object) -> None:
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(cls))
 
 
+def replace_field(instance: object, old: object, new: object) -> None:
+    """Replace a reference in a compiled object. Neither of the two is ever freed."""
+    start = id(instance) >> 3
+    fields = _words[start : start + (type(instance).__basicsize__ >> 3)]
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(new))
+    fields[fields.tolist().index(id(old))] = id(new)
+
+
 def skip_finalizer(instance: object) -> None:
     """Have `__del__` count as done. The collector's header has a bit for that."""
     if type(instance).__flags__ & _FLAG_GC:

@@ -263,6 +263,8 @@ class Caller:
                 self._open_files.after_call(site, ticket)
             if tables.awaited:
                 tables.after_call()
+            if self._waiter.entries.exposed:
+                self._waiter.entries.after_call()
             self._output.after_call()
             self.last_call = perf_counter()
             if not (must_wait or self._sites.must_wait(site, caller)):
@@ -358,6 +360,7 @@ class Caller:
             search = Search(paths=False)
             search.add((value,))
             self._waiter.aliases.defaults.catch_up(search.entered.values())
+            self._waiter.entries.before_copy(search.entered.values())
             if not (search.met_future or search.trapped):
                 return make_future(self._link.put(encode([value])))
             # Some of it may be on the cluster already, so a task puts it together.

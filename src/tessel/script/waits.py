@@ -64,6 +64,7 @@ class Waiter:
         self._files, self._output, self._lock = files, output, lock
         hooks.replay_updates = self._replay_updates
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
+        hooks.version_mates = self._version_mates
         self.aliases = Aliases(link, sites, self.objects, output, lock)
         files.retirer.defaults = self.aliases.defaults
         files.retirer.judge = judge = Judge(
@@ -72,7 +73,7 @@ class Waiter:
             Named(lambda: min(link.settled, output.cleared()), self.aliases.read),
             files.retirer.later_reports,
         )
-        self._entries = entries = Entries(link, judge, output)
+        self.entries = entries = Entries(link, judge, output)
         self.aliases.on_objects, self.aliases.on_sync = entries.note_call, judge.objects.note_sync
         self.ambient = Follower(output, sites, Heir(link, judge, output), link)
         self.submitter = Submitter(link, self, sites, files, output)
@@ -81,6 +82,10 @@ class Waiter:
         self.caller = Caller(link, self, sites, files.open_files, output, lock)
         self.mapper = Mapper(link, self, sites, failures, output)
         self.paths = PathLifter(self, files, failures)
+
+    def _version_mates(self, item: object) -> list[int]:
+        cell = (held := self.objects.held.get(id(item))) and held.cell
+        return [id(each.instance) for each in cell.members if each] if cell else []
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
         """Wait for everything inside `value`, and return it with no future left in it."""
@@ -159,7 +164,7 @@ class Waiter:
         self._output.catch_up()
         self.ambient.check(newest)
         self.aliases.after_sync()
-        self._entries.check()
+        self.entries.check()
         if failed:
             self._failures.raise_error(min(failed, key=_ticket))
         return unfinished
@@ -184,7 +189,7 @@ class Waiter:
         self.ambient.look()
         self.ambient.check()
         self.aliases.check()
-        self._entries.check()
+        self.entries.check()
 
     def _fetch(
         self, versions: list[int], known: list[Report] | None, *, partial: bool = False

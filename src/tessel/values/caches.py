@@ -22,6 +22,7 @@ from typing import TYPE_CHECKING, Any
 
 from xxhash import xxh3_64_intdigest as hash64
 
+from tessel.cpython import native
 from tessel.cpython.bytecode import summarize
 from tessel.values import hooks
 from tessel.values.catalog import catalog
@@ -35,13 +36,15 @@ if TYPE_CHECKING:
 __tessel__ = None  # A cached function may return futures through this module.
 Cache: Any = functools._lru_cache_wrapper
 Entry = tuple[tuple[Any, ...], tuple[Any, ...], Any]  #: Arguments, keywords and the result.
+Arguments = tuple[tuple[Any, ...], tuple[Any, ...]]
 PLACE = "entries"
 #: Each task starts with this many. Any further atoms are *spare*: looked up only on a miss.
 _FIRST_ENTRIES = 256
 _MAX_FILLS_TOLD = 32  #: Of one cache, beside those that print or open a file.
+#: In a cache with no more room than this, the order of use is followed. A larger may keep anything.
+SMALL = _MAX_FILLS_TOLD
 _PRINTING = frozenset({"print", "write", "debug", "info", "warning", "error"})
 _MAX_DEPTH = 8  #: Of a recursion's levels that have a frame which looks for a spare entry.
-_INNER = "__tessel_inner__"
 _CONSTANTS = (PurePath, enum.Enum, datetime.date, datetime.timedelta, range, type)
 
 
@@ -80,26 +83,32 @@ def _may_call_itself(code: CodeType) -> bool:
 class Watched:
     """A cache whose function is a `partial`, which can be aimed elsewhere. That adds no frame."""
 
-    def __init__(self, cache: Any, inner: Any) -> None:
+    def __init__(self, cache: Any) -> None:
+        from tessel.values.tally import Tally  # Not earlier: it imports this module.
+
         self.table: dict[str, Any] = {}
-        self.cache, self._inner, self._function = cache, inner, cache.__wrapped__
+        self.cache, self._function = cache, cache.__wrapped__
+        self._inner = functools.partial(self._function)
+        native.replace_field(cache, self._function, self._inner)
         # With a frame at each level, a recursion would overflow sooner than it does line by line.
         code = getattr(self._function, "__code__", None)
         self._code = code = code and hooks.original_code(code)
         can_watch = code is not None and not _may_call_itself(code)
         is_task = hasattr(self._function, "__tessel_function__")
-        self._is_watched = can_watch and not is_task
-        self._usual = self._fill if self._is_watched else self._function
-        self._compute = self._function
+        self._is_watched = can_watch and not is_task  # Otherwise only its outermost calls are.
+        self._usual = self._function if is_task and not hooks.in_worker else self._fill
+        self._compute = self._function if self._is_watched else self._recurse
+        self._depth = 0
         self.may_print = code is not None and not _PRINTING.isdisjoint(summarize(code).words)
         #: Whether it prints, or has opened a file, which may change.
         self._tells_all = self.may_print
-        if inner is not None:
-            _aim(inner, self._usual)
+        self.tally = Tally(self._function)
+        _aim(self._inner, self._usual)
         cache.cache_clear = self._clear
 
     def _clear(self) -> None:
         Cache.cache_clear(self.cache)
+        self.tally.tell()
         hooks.forget_entries(holder_of(self.cache))
         hooks.tell("cleared", catalog.keys.get(id(self.cache), ""))
 
@@ -110,47 +119,62 @@ class Watched:
         if variable:
             hooks.before_entry(variable, self)
         compute = functools.partial(self._compute, *args, **kwargs)
-        if not (name := name or (key and _name_by_contents(arguments))):
-            return hooks.make_entry(variable, compute, self)
-        digests: tuple[int | None, int | None] | None = None
-        opens, is_told = _files_opened(), True
-        is_late = not self._tells_all and self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
-        hooks.tell("filling", key, name)
+        name, before = name or (key and _name_by_contents(arguments)), self.cache.cache_info()
         try:
-            result = hooks.make_entry(variable, compute, self)
-            has_opened, digests = _files_opened() != opens, (None, None)
-            if is_late and not has_opened:
-                is_told = not hooks.withdraw("filling", key, name)
-                if not (is_told and hooks.in_worker):
-                    return result
-            # The script has to hear of them all, to know which a full cache has dropped.
-            self._tells_all |= is_late or has_opened
-            made = _digest(result)  # What a file held is known only by what came of it.
-            objects = [each for each in _given((*arguments, None)) if not _is_constant(each)]
-            digests = made, made if has_opened else _digest((*self._settings(), *objects))
+            if not (key and name):
+                return hooks.make_entry(variable, compute, self)
+            opens, is_made = _files_opened(), False
+            hooks.tell("filling", key, name)
+            try:
+                result, is_made = hooks.make_entry(variable, compute, self), True
+            finally:
+                is_late = before.currsize > _MAX_FILLS_TOLD and _files_opened() == opens
+                if self._tells_all or not (is_late and hooks.withdraw("filling", key, name)):
+                    # The script has to hear of them all, to know which a full cache has dropped.
+                    self._tells_all |= is_late or _files_opened() != opens
+                    hooks.tell("filled", key, name, is_made)
+            self.tally.note(key, name, _behind(arguments), result, _files_opened() != opens)
+            return result
         finally:
-            if is_told:
-                hooks.tell("filled", key, name, digests)
-        return result
+            if key and not self._is_watched and self.cache.cache_info().misses != before.misses:
+                self._note_inner_levels(key, name or "", arguments)
+            if not hooks.in_worker:
+                self.tally.tell()
 
-    def _settings(self) -> Iterator[Any]:
-        """Yield the values that the function names, in its own module or in one that it names."""
-        if self._code is None:
-            return
-        summary, names = summarize(self._code), getattr(self._function, "__globals__", {})
-        for value in map(names.get, summary.globals):
-            if type(value) is type(gc):
-                inside = map(vars(value).get, sorted(summary.words))
-                yield from (item for item in inside if type(item) in ATOMS)
-            elif not callable(value):
-                yield value
+    def _note_inner_levels(self, key: str, name: str, arguments: Arguments) -> None:
+        """They may have had any numbers, and any object that this one leads to."""
+        from tessel.values import members  # Not earlier: it imports this module.
+
+        self.tally.note_unseen(key, name, _behind(arguments) if name else [])
+        given = [each for each in _given((*arguments, None)) if not _is_constant(each)]
+        for each in members.mutable_objects(given, members.stop_at_pending) if given else ():
+            if _is_own_key(each) and (own := hooks.name_of(each)):
+                self.tally.note_unseen(key, own, [each])
+
+    def _recurse(self, /, *args: Any, **kwargs: Any) -> Any:
+        _aim(self._inner, self._inside())
+        misses = self.cache.cache_info().misses
+        hooks.tell(*(event := ("recursing", catalog.keys.get(id(self.cache), ""), hooks.in_worker)))
+        self._depth += 1
+        try:
+            return self._function(*args, **kwargs)
+        finally:
+            self._depth -= 1
+            _aim(self._inner, self._inside() if self._depth else self._usual)
+            if not hooks.withdraw(*event):
+                is_deep = self.cache.cache_info().misses != misses
+                hooks.tell("recursed", event[1], is_deep, hooks.in_worker)
+
+    def _inside(self) -> Any:
+        """Return what a recursion's inner levels call."""
+        return self._function
 
 
 class _Original(Watched):
     """A cache in the script, once a task has reached it."""
 
     def __init__(self, cache: Any) -> None:
-        super().__init__(cache, vars(cache).get(_INNER))
+        super().__init__(cache)
         self._misses = 0
         self._keys: list[Any] = []  # Those that the place was made from, and their results.
         self._results: list[Any] = []
@@ -230,14 +254,10 @@ class Copy(Watched):
     _opened: tuple[int, Any] = 0, None  # The last such checksum that was needed, and its cache.
     _given_keys = 0  # How many of the script's entries it has started with.
 
-    def __init__(self, cache: Any, inner: Any) -> None:
-        super().__init__(cache, inner)
+    def __init__(self, cache: Any) -> None:
+        super().__init__(cache)
         #: What tasks have made here that can change, or that no other process may make again.
         self.kept: dict[Kept, None] = {}
-        self._depth = 0
-        if not self._is_watched:  # Only its outermost calls are.
-            self._usual, self._compute = self._fill, self._recurse
-            _aim(inner, self._usual)
 
     def _clear(self) -> None:
         super()._clear()
@@ -315,18 +335,10 @@ class Copy(Watched):
             if self._depth == _MAX_DEPTH:
                 spare, self._spare = self._spare, None
                 _replay(marshal.loads(spare[1]), self.cache, self._inner)
-        _aim(self._inner, self._function if self._spare is None else self._compute)
-        misses = self.cache.cache_info().misses
-        hooks.tell(*(event := ("recursing", catalog.keys.get(id(self.cache), ""))))
-        self._depth += 1
-        try:
-            return self._function(*args, **kwargs)
-        finally:
-            self._depth -= 1
-            if not hooks.withdraw(*event) and self.cache.cache_info().misses != misses:
-                hooks.tell("recursed", event[1])
-            inside = self._function if self._spare is None else self._compute
-            _aim(self._inner, inside if self._depth else self._usual)
+        return super()._recurse(*args, **kwargs)
+
+    def _inside(self) -> Any:
+        return self._function if self._spare is None else self._compute
 
     def _spare_cache(self) -> Any:
         checksum, data = self._spare
@@ -343,19 +355,10 @@ _known: dict[int, Any] = {}  # By the cache's id.
 _keeping: dict[Copy, None] = {}  # Those that have kept something that can change.
 
 
-def decorate(decorator: Callable[[Any], Any], function: Any) -> Any:
-    """Apply `functools.cache` or its like, so that the cache can be watched."""
-    if not callable(function):
-        return decorator(function)
-    cache = functools.update_wrapper(decorator(inner := functools.partial(function)), function)
-    vars(cache)[_INNER] = inner
-    return cache
-
-
 def build(function: Callable[..., Any], size: int | None, typed: bool) -> Any:
-    cache = decorate(functools.lru_cache(size, typed), function)
+    cache = functools.lru_cache(size, typed)(function)
     if hooks.in_worker:
-        _known[id(cache)] = Copy(cache, vars(cache)[_INNER])
+        _known[id(cache)] = Copy(cache)
     return cache
 
 
@@ -387,6 +390,15 @@ def load(cache: Any, entries: Any) -> None:
 def lookups(cache: Any, before: Any) -> Lookups | None:
     copy = _known.get(id(cache))
     return copy.lookups(before) if type(copy) is Copy else None
+
+
+def tell_fills(cache: Any, before: Any) -> None:
+    """A task that can reach it has ended. `before` was its `cache_info`."""
+    if type(copy := _known.get(id(cache))) is Copy:
+        copy.tally.tell()
+        has_hits = 1 < (before.maxsize or 0) <= SMALL and cache.cache_info().hits != before.hits
+        if has_hits and (found := copy.lookups(before)):
+            hooks.tell("used", catalog.keys.get(id(cache), ""), found.names)
 
 
 def are_reached() -> bool:
@@ -432,7 +444,7 @@ def _files_opened() -> int:
     return int(ctypes.pythonapi.tessel_view_opens()) if hooks.in_worker else 0
 
 
-def _name_of(arguments: tuple[tuple[Any, ...], tuple[Any, ...]]) -> str:
+def _name_of(arguments: Arguments) -> str:
     """Return what all processes know a key by, if anything."""
     if _is_constant(arguments):
         return repr(arguments)
@@ -443,7 +455,7 @@ def _name_of(arguments: tuple[tuple[Any, ...], tuple[Any, ...]]) -> str:
     return repr((names, [keyword for keyword, _ in arguments[1]])) if all(names) else ""
 
 
-def _name_by_contents(arguments: tuple[tuple[Any, ...], tuple[Any, ...]]) -> str:
+def _name_by_contents(arguments: Arguments) -> str:
     """Keys that are equal may have other such names, so these do not serve for residue."""
     from tessel.values import codec, members  # Not earlier: they import this module.
 
@@ -532,10 +544,8 @@ def _is_constant(value: Any) -> bool:
     )
 
 
-def _digest(value: Any) -> int | None:
-    """In the script, anything but a constant might hold a future, and is not looked into."""
-    from tessel.values import codec  # Not earlier: it imports this module.
-
-    with contextlib.suppress(Exception):  # A cache may well keep an open file.
-        return codec.fingerprint(value) if hooks.in_worker or _is_constant(value) else None
-    return None
+def _behind(arguments: Arguments) -> list[Any]:
+    """Return, for `sources.of`, what can change though a key stays the same."""
+    given = _given((*arguments, None))
+    owner = given.pop(0) if arguments[0] and _is_own_key(given[0]) else None
+    return [owner, *(e if _is_own_key(e) else type(e) for e in given if type(e) not in ATOMS)]

@@ -18,7 +18,7 @@ from types import FunctionType
 from typing import Any, Protocol
 
 from tessel.protocol.work import Kind
-from tessel.values import builtin, caches, codec, definitions, nodes, process, reach
+from tessel.values import builtin, caches, codec, definitions, hooks, nodes, process, reach
 from tessel.values._marshal import dumps_within
 from tessel.values._walker import is_flat
 from tessel.values.arrays import INLINE_BYTES
@@ -221,6 +221,7 @@ class PackedTask:
                 raise CannotTravel(codec.TOO_DEEP, f"an argument of {program.name}") from None
             if keyed:
                 ids = [*map(id, met), *map(id, encoder.objects)]
+                ids += (key for item in met for key in hooks.version_mates(item))
                 if [cache for cache in keyed if cache.send_for(ids)]:
                     continue
             if catalog.is_tracking and program is self.program:

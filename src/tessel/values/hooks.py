@@ -1,7 +1,7 @@
 """What the script's side plugs in, and which side this process is on."""
 
 from collections.abc import Callable
-from types import CodeType
+from types import CodeType, FrameType
 from typing import Any
 
 #: True in a worker, where a task called inside a task runs inline.
@@ -25,7 +25,8 @@ refill: Callable[[Any, Any], bool] = lambda container, contents: False  # noqa: 
 
 #: Says whether an object is a future or is trapped, so that looking at it would wait.
 is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
-
+#: Returns the ids of the script's objects that lie in one version with a trapped one.
+version_mates: Callable[[Any], list[int]] = lambda item: []  # noqa: E731
 
 #: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731
@@ -71,6 +72,8 @@ forget_entries: Callable[[str], None] = lambda holder: None  # noqa: E731
 has_sent_properties = False
 #: Told of an object whose `__dict__` the user's code is about to use, or to delete from.
 before_opening: Callable[[Any], None] = lambda instance: None  # noqa: E731
+#: Told before any frame opens a watched object; see `values.properties`.
+opened_by: Callable[[Any, FrameType], None] = lambda instance, frame: None  # noqa: E731
 #: Returns what other processes can know one of the script's objects by, if anything.
 name_of: Callable[[object], str] = lambda instance: ""  # noqa: E731
 

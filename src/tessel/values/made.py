@@ -6,19 +6,21 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import codec, hooks, properties
+from tessel.values import codec, hooks, properties, sources
 from tessel.values.marks import Ref
 from tessel.values.nodes import ATOMS
 from tessel.values.residue import Made
 
 
-def describe(value: Any) -> Made | None:
-    """The script's objects in it count by name, since line by line it follows their changes."""
+def describe(value: Any, owner: object, attribute: str) -> Made:
+    """The script's objects in it count by name, since line by line it follows their changes.
+
+    A value that cannot be encoded is known by what it may have been made from.
+    """
     names: list[str] = []
 
     def refer(item: Any) -> Ref | None:
-        if hooks.is_pending(item):
-            raise LookupError
+        _refuse_pending(item)
         if name := properties.can_be_named[type(item)] and hooks.name_of(item):
             names.append(name)
         return Ref(0) if name else None
@@ -26,7 +28,23 @@ def describe(value: Any) -> Made | None:
     with contextlib.suppress(Exception):  # A property may keep anything.
         layout = f"{value.shape}{value.dtype.str}" if type(value) is np.ndarray else ""
         return Made(codec.fingerprint(value, refer), names, layout=layout)
+    return Made(digest_of_sources(getattr(type(owner), attribute).func, owner), [])
+
+
+def digest(value: Any) -> int | None:
+    """Return None for what cannot be encoded, or not without waiting."""
+    with contextlib.suppress(Exception):  # A cache may well keep an open file.
+        return codec.fingerprint(value, _refuse_pending)
     return None
+
+
+def digest_of_sources(function: Any, *given: object) -> int:
+    return codec.fingerprint([*map(digest, sources.of(function, *given))])
+
+
+def _refuse_pending(item: Any) -> None:
+    if hooks.is_pending(item):
+        raise LookupError
 
 
 def can_be_replaced(instance: object, attribute: str) -> bool:

@@ -1,9 +1,15 @@
-"""Seeing the first use of a `cached_property` of the script's objects, or of a call's copies."""
+"""Seeing the first use of a `cached_property` of the script's objects, or of a call's copies.
+
+A value that another process has made is not in this one's object. Nothing can tell until it uses
+the property, or *opens* the object: takes its `__dict__`, copies it, or deletes the value.
+"""
 
 import functools
+import sys
 from typing import Any
 
-from tessel.values import hooks
+from tessel.values import _openings, hooks
+from tessel.values._openings import dict_of
 from tessel.values.by_class import ByClass
 from tessel.values.modules import is_user_class
 from tessel.values.residue import Variable
@@ -20,11 +26,13 @@ def can_be_named(cls: type) -> bool:
 @ByClass
 def holders_of(cls: type) -> dict[str, str]:
     """Return the names of a user's class's cached properties, by their holders."""
-    bases = reversed(cls.__mro__) if is_user_class(cls) else ()
+    bases = reversed(cls.__mro__) if is_user_class(cls) and cls.__dictoffset__ else ()
     members = {name: each for base in bases for name, each in vars(base).items()}
-    found = (
+    found = [
         name for name, each in members.items() if issubclass(type(each), functools.cached_property)
-    )
+    ]
+    for name in found:
+        _openings.watch_deletions(type(members[name]))
     return {_holder(cls, name): name for name in found}
 
 
@@ -38,20 +46,25 @@ def watch() -> None:
     get = kind.__get__
 
     def __get__(self: Any, instance: object, owner: type | None = None) -> Any:
-        if not (name := hooks.name_of(instance)) or self.attrname in vars(instance):
+        if not (name := hooks.name_of(instance)) or self.attrname in dict_of(instance):
             return get(self, instance, owner)
         holder = _holder(type(instance), self.attrname)
         hooks.before_entry(variable := Variable(holder, name), instance)
         compute = functools.partial(get, self, instance, owner)
         hooks.tell("filling", holder, name)
         try:
-            vars(instance)[self.attrname] = value = hooks.make_entry(variable, compute, instance)
+            value = dict_of(instance)[self.attrname] = hooks.make_entry(variable, compute, instance)
         except BaseException:
-            hooks.tell("filled", holder, name, None)
+            hooks.tell("filled", holder, name, False)
             raise
-        hooks.tell("filled", holder, name, (None, None))
+        hooks.tell("filled", holder, name, True)
         if not hooks.in_worker:  # Calls now bring it, so any later fill is one line by line too.
             hooks.tell("cleared", holder, name)
         return value
 
+    def hear(instance: object) -> None:
+        if (frame := sys._getframe().f_back) and frame.f_code is not get.__code__:
+            hooks.opened_by(instance, frame)
+
     kind.__get__ = __get__
+    _openings.listen(hear, type("Probe", (), {}), type("Probe", (), {"__slots__": ("__dict__",)}))

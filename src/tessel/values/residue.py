@@ -110,6 +110,7 @@ class Start(msgspec.Struct, array_like=True):
     is_own: bool = False  #: The script asked nothing, and the worker had this from earlier calls.
     variables: Settings | None = None  #: What earlier tasks have set.
     keys: Keys = {}
+    filled: list[Variable] = []  #: The properties that earlier tasks have filled, in that order.
 
 
 class Lookups(msgspec.Struct, array_like=True):
@@ -148,7 +149,11 @@ class Left(msgspec.Struct, array_like=True):
     unfit: list[str]
     lookups: dict[str, Lookups] = {}  #: By holder.
     variables: Touches | None = None
-    made: dict[Variable, Made] = {}
+    made: dict[Variable, Made] = {}  #: For properties, before it emptied them.
+    #: The properties that its objects lacked as it opened them, and whether it took them as filled.
+    opened: dict[Variable, bool] = {}
+    #: Those that it has emptied, with any new value. A written object's are now in its output.
+    emptied: dict[Variable, Made | None] = {}
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -206,6 +206,12 @@ class Arguments(Decoder):
                 objects = [(codec.WHOLE, kept.group[0])] if is_bare else enumerate(kept.numbered)
                 yield ~(self._first + position), objects
 
+    def written_objects(self) -> Iterator[tuple[int, Iterable[tuple[int, Any]]]]:
+        """The same for what it writes, unless that was handed on: no other call has read that."""
+        yield 0, enumerate(self.objects[: self._own])
+        for position, objects in self._taken.items():
+            yield ~(self._first + position), enumerate(objects or ())
+
     def tables(self, live: dict[int, dict[int, Any]]) -> list[tuple[defaults.Place, Any, bool]]:
         """Return each `defaultdict` with its place, and whether the call may write it.
 

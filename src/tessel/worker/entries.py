@@ -4,12 +4,16 @@ A task finds them as the script has said, or else as they were made. But what tw
 have left alike, such as a table that an object loads at its first use, stays for the next.
 """
 
+import contextlib
 import logging
 import os
 from collections.abc import Callable, Iterable
+from types import FrameType
 from typing import Any
 
 from tessel.values import caches, codec, errors, hooks, made
+from tessel.values._openings import dict_of, watched
+from tessel.values.encoder import can_travel
 from tessel.values.entries import Entry
 from tessel.values.nodes import ATOMS
 from tessel.values.parts import is_stream
@@ -32,9 +36,13 @@ class Entries:
         self._view, self._checksum = view, checksum
         self._start: State = {}
         self._read_objects: _Objects = tuple
+        self._written_objects: _Objects = tuple
         self._objects: dict[int, tuple[int, Any]] | None = None  # Those, with numbers, by id.
         self._filled: dict[Variable, Any] = {}  # The owners of the properties that the task fills.
         self.made: dict[Variable, Made] = {}  #: What it has made for them.
+        self._standing: list[Variable] = []  # Those that it is told earlier calls have filled.
+        self.opened: dict[Variable, bool] = {}  #: See `Left` for these two.
+        self.emptied: dict[Variable, Made | None] = {}
         self._sent: set[int] = set()  # Digests of those whose values a ticket has had.
         self._room = _ROOM_BYTES
         self._properties: list[Entry] = []  # Of those objects.
@@ -51,15 +59,18 @@ class Entries:
         self.ticket = 0  #: The running call's.
         hooks.make_entry, hooks.name_of = self._fill, self._name_of
         hooks.forget_entries, hooks.before_entry = self._forget, self._before_entry
+        hooks.opened_by = self._opened_by
         hooks.is_followed = lambda value: id(value) in self._followed
 
     @property
     def has_any(self) -> bool:
-        return bool(self._properties or self._uses or self._fills or self._filled)
+        has_properties = self._filled or self.opened or watched
+        return bool(self._properties or self._uses or self._fills or has_properties)
 
-    def bring(self, read_objects: _Objects) -> None:
+    def bring(self, read_objects: _Objects, written_objects: _Objects = tuple) -> None:
         """See `Arguments.read_objects`."""
         self._read_objects, self._objects, self._followed = read_objects, None, set()
+        self._written_objects = written_objects
 
     def before_task(self, start: State | None) -> State:
         """Return what the task starts from, which is the worker's choice unless one is given."""
@@ -89,16 +100,55 @@ class Entries:
                 if Variable(holder, self._name_of(each)) in given:
                     getattr(each, attribute)
 
+    def watch_properties(self, standing: list[Variable]) -> None:
+        """A written object gets its values now, and from then on has them as plain attributes."""
+        found, read = _by_id(self._written_objects).items(), self._numbered()
+        written = {key: pair for key, pair in found if can_be_named[type(pair[1])]}
+        self._objects, self._standing = read | written, standing
+        for _, owner in written.values():
+            self._open(owner)
+        for variable, owner in [*self._filled.items()]:
+            if id(owner) in written:
+                if not can_travel(dict_of(owner).get(holders_of[type(owner)][variable.holder])):
+                    self.unfit.append(variable.holder)
+                self._note_deleted(variable)
+        self._objects = read
+        watched.update(key for key, (_, each) in read.items() if holders_of[type(each)])
+
+    def _opened_by(self, owner: object, frame: FrameType) -> None:
+        if not str(frame.f_globals.get("__name__")).startswith("tessel."):
+            watched.discard(id(owner))
+            self._open(owner)
+
+    def _open(self, owner: object) -> None:
+        """Fill the properties that are filled line by line, as far as the script has said."""
+        lacking = {
+            variable: attribute
+            for holder, attribute in holders_of[type(owner)].items()
+            if attribute not in dict_of(owner)
+            and (variable := Variable(holder, self._name_of(owner))) not in self._filled
+        }
+        self.opened |= dict.fromkeys(lacking, False)
+        for variable in filter(lacking.__contains__, self._standing) if lacking else ():
+            self.opened[variable] = True
+            with contextlib.suppress(Exception):
+                getattr(owner, lacking[variable])
+            if lacking[variable] not in dict_of(owner):
+                self.unfit.append(variable.holder)
+
     def count(self, reached: list[Any]) -> None:
         self._uses = {cache: cache.cache_info() for cache in reached}
 
     def after_task(self) -> tuple[set[str], State]:
         """Return the holders that the task has used, and their state."""
+        watched.clear()
         filled, self._filled = self._filled, {}
         for name, owner in filled.items():
             if holders_of[type(owner)][name.holder] not in vars(owner):
                 self._note_deleted(name)
         properties, uses, self._properties, self._uses = self._properties, self._uses, [], {}
+        for cache, before in uses.items():
+            caches.tell_fills(cache, before)
         self._fills, self._followed = 0, {id(entry.result) for entry in properties}
         used = {caches.holder_of(each): each for each in uses if each.cache_info() != uses[each]}
         holders = used.keys() & ({v.holder for v in self._start} | caches.holders())
@@ -106,7 +156,7 @@ class Entries:
         self.lookups = {holder: lookups for holder, lookups in found if lookups}
         holders, self._cleared = holders | self._cleared, set()
         end, self._start = dict(self._start), {}
-        holders.update(variable.holder for variable in filled)
+        holders.update(variable.holder for variable in (*filled, *self.opened))
         # With no hit, a task has had only the entries that it made.
         has_hit = not uses or any(cache.cache_info().hits != uses[cache][0] for cache in uses)
         kept, new, self._made = caches.kept_entries(), self._made, []
@@ -135,7 +185,7 @@ class Entries:
         """The task has emptied a property."""
         self._properties = [each for each in self._properties if each.variable != variable]
         self._start = {v: value for v, value in self._start.items() if v != variable}
-        self.made.pop(variable, None)
+        self.emptied[variable] = None
         hooks.tell("cleared", *variable)
 
     def _note(self, variable: Variable, entry: Entry, *, is_changed: bool) -> None:
@@ -153,12 +203,7 @@ class Entries:
 
     def _numbered(self) -> dict[int, tuple[int, Any]]:
         if self._objects is None:
-            self._objects = {
-                id(each): (tag - where * INPUT_STEP, each)
-                for where, objects in self._read_objects()
-                for tag, each in objects
-                if not where or can_be_named[type(each)]
-            }
+            self._objects = _by_id(self._read_objects)
         return self._objects
 
     def _name_of(self, instance: object) -> str:
@@ -174,13 +219,21 @@ class Entries:
         self._filled[variable] = owner
 
         def compute_and_note() -> Any:
-            if described := made.describe(compute()):
+            described = made.describe(compute(), owner, attribute)
+            if described.digest not in self._sent and made.can_be_replaced(owner, attribute):
+                described.piece = self._piece(vars(owner)[attribute], described.digest)
+            if variable in self.emptied:
+                self.emptied[variable] = described
+            else:
                 self.made[variable] = described
-                if described.digest not in self._sent and made.can_be_replaced(owner, attribute):
-                    described.piece = self._piece(vars(owner)[attribute], described.digest)
             return vars(owner)[attribute]
 
-        return self._make(variable, compute_and_note, owner)
+        try:
+            return self._make(variable, compute_and_note, owner)
+        except BaseException:  # Line by line, it runs only if the property is empty.
+            if variable not in self.emptied:
+                self.opened.setdefault(variable, False)
+            raise
 
     def _piece(self, value: Any, digest: int) -> Piece | None:
         if (size := sum(map(len, encoded := codec.encode([value])))) > _TINY_BYTES:
@@ -232,6 +285,15 @@ class Entries:
                 if entry.flags & (WRITTEN | REMOVED | How.APPENDED):
                     found[path] = bool(entry.flags & How.APPENDED), _stamp(self._view.root + path)
         return found
+
+
+def _by_id(objects: _Objects) -> dict[int, tuple[int, Any]]:
+    return {
+        id(each): (tag - where * INPUT_STEP, each)
+        for where, tagged in objects()
+        for tag, each in tagged
+        if not where or can_be_named[type(each)]
+    }
 
 
 def _log_handlers() -> _Handlers:

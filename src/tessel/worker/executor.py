@@ -320,14 +320,14 @@ class Executor:
             program.settle()
         self._defaults.begin(call, arguments)
         arguments.watch()
-        self._residue.entries.bring(arguments.read_objects)
+        self._residue.entries.bring(arguments.read_objects, arguments.written_objects)
         return arguments
 
     def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
         if literals.is_pickling:
             self._literals = literals.among(args, kwargs)
         is_followed = _libraries or program.caches or self._residue.is_busy
-        if is_followed or self._variables.given:
+        if is_followed or program.has_properties or self._variables.given:
             self._residue.before_task(program)
         if program.has_finalizers:
             finalizers.begin_task()

@@ -29,11 +29,12 @@ from tessel.system.memory_files import memory_file
 from tessel.values import hooks, report
 
 _libc = ctypes.PyDLL(None)
+_C_STDOUT = ctypes.c_void_p.in_dll(_libc, "stdout")
 _ADD_SEALS, _SEAL_SHRINK = 1033, 2
 _MAX_COPIED_BYTES = 2**20  # Between calls.
 #: The events of a forked process that outlive it, line by line.
 _LASTING = ("log",)
-_OF_FILLS = "filling", "filled", "cleared", "recursing"
+_OF_FILLS = "filling", "filled", "cleared", "recursing", "made"
 
 
 def _memory_file() -> int:
@@ -130,12 +131,14 @@ class Capture:
         return [*pieces, direct[start:]]
 
     def _tell(self, *event: Any) -> None:
+        self._flush_c(_C_STDOUT)
         if not self._forked:
             self._writes.append((self._position(), event))
         elif event[0] in _LASTING:
             os.write(self._told, marshal.dumps((self._position(), event)))
 
     def _withdraw(self, *event: Any) -> bool:
+        self._flush_c(_C_STDOUT)
         writes, length = self._writes, self._position()
         for at in range(len(writes) - 1, -1, -1):
             position, told = writes[at]

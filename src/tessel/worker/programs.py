@@ -54,6 +54,7 @@ class Program:
         self._owners = {key: catalog.get(key) for key in code.recipes if key not in code.compiled}
         self._names = {*code.static, *code.dynamic}
         self.has_finalizers = any(name == "__del__" for _, name in self._names)
+        self.has_properties = b"cached_property" in self.encoded
         self.has_memory_limit = bool(kind.memory)
         self.dynamic: list[places.Place] = [(catalog.get(key), name) for key, name in code.dynamic]
         self.caches = [o for o in self._owners.values() if type(o) is functools._lru_cache_wrapper]

@@ -64,6 +64,8 @@ class Residue:
             start.state = self.entries.before_task(None if start.is_own else start.state)
         self.entries.count(program.caches)
         self.variables.before_task(start.variables)
+        if program.has_properties:
+            self.entries.watch_properties(start.filled)
 
     def note_variables(self) -> None:
         self._touches = self.variables.after_task()
@@ -115,6 +117,8 @@ class Residue:
                     self.entries.lookups,
                     self._touches,
                     made=self.entries.made,
+                    opened=self.entries.opened,
+                    emptied=self.entries.emptied,
                 )
             )
         self.forget()
@@ -122,7 +126,7 @@ class Residue:
     def forget(self) -> None:
         self._start, self._holders, self._end, self._parts = Start(is_own=True), set(), {}, {}
         self._carried.unfit, self.entries.unfit, self._touches = [], [], None
-        self.entries.made = {}
+        self.entries.made, self.entries.opened, self.entries.emptied = {}, {}, {}
         self.is_busy = self.is_compared = False
 
     def _digests(
@@ -149,7 +153,8 @@ def _start_of(call: Call, body: Body, inputs: Inputs) -> Start | None:
             first = residue.decode_left(left)
             start, given = first.start, first.variables.given if first.variables else None
             state = {} if start.is_own else start.state
-            return Start(state, start.most_bytes, is_own=start.is_own, variables=given)
+            filled = [variable for variable, was_filled in first.opened.items() if was_filled]
+            return Start(state, start.most_bytes, False, start.is_own, given, filled=filled)
     return None
 
 

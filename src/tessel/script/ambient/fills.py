@@ -5,34 +5,85 @@ error if they find another result because a global or a file has changed since.
 """
 
 import collections
+import ctypes
 from typing import Any
 
 from tessel.script.printing.output import Output
 from tessel.script.residue.objects import Named
-from tessel.values import hooks
+from tessel.values import caches, hooks, tally
 from tessel.values.catalog import catalog
 from tessel.values.errors import TaskMisuse
+
+_libc = ctypes.PyDLL(None)
+_C_STDOUT = ctypes.c_void_p.in_dll(_libc, "stdout")
+_MOST_ENTRIES = 2**17  #: That are remembered for one cache and set of objects.
+_Digest = int | None  #: None is unknown.
+
+
+class _Made:
+    """A cache's entries for one set of objects; see `values.tally`."""
+
+    def __init__(self) -> None:
+        self.entries: dict[int, tuple[_Digest, _Digest]] = {}  #: By key: its result and source.
+        self.last_uses: dict[int, int] = {}  #: By key, in a cache that drops entries.
+        self._sources: set[int] = set()  # Of all that tasks have made,
+        self.unlisted: set[_Digest] = set()  #: and of those that `entries` lacks.
+
+    def agrees_with(self, source: _Digest, entries: dict[int, _Digest]) -> bool:
+        if self.unlisted - {source} or (tally.ANY in entries and self._sources - {source}):
+            return False
+        for key in entries.keys() & self.entries.keys():
+            first, its_source = self.entries[key]
+            if None in (first, entries[key]):
+                if source != its_source and None not in (source, its_source):
+                    return False
+            elif first != entries[key] and (source != its_source or source is None):
+                return False
+        return True
+
+    def add(self, source: _Digest, entries: dict[int, _Digest], is_tasks: bool) -> None:
+        """The script's entries travel with its calls, if they can be encoded."""
+        if is_tasks and source is not None:
+            self._sources.add(source)
+        for key in [each for each in entries if each not in self.entries]:
+            if key != tally.ANY and (len(self.entries) < _MOST_ENTRIES or source is None):
+                self.entries[key] = entries[key], source
+            elif is_tasks:
+                self.unlisted.add(source)
 
 
 class Fills:
     def __init__(self, output: Output, objects: Named) -> None:
         self._output, self._objects = output, objects
-        #: By cache and arguments: digests of the result, and of the globals behind it.
-        self._entries: dict[str, dict[str, Any]] = collections.defaultdict(dict)
+        self._clock = 0  # It counts fills.
+        self._entries: dict[str, dict[str, int]] = collections.defaultdict(dict)  # By cache.
+        self._made: dict[str, dict[str, _Made]] = collections.defaultdict(dict)  # And objects.
         self._repeated: list[bool] = []  # For each fill that has begun.
         output.notices |= {"filling": self._begin, "filled": self._end, "cleared": self._forget}
-        output.notices |= {"recursing": lambda cache: None, "recursed": self._recurse}
-        self._printers: dict[str, int] = {}  # By recursive cache, the first call that printed.
-        hooks.tell = output.tell
+        output.notices |= {"recursing": self._before_recursion, "recursed": self._recurse}
+        output.notices |= {"made": self._compare, "used": self._note_uses}
+        #: By recursive cache, the first call that printed, and whether any had inner levels.
+        self._printers: dict[str, tuple[int, bool]] = {}
+        hooks.tell = self._tell
 
-    def _recurse(self, cache: str) -> None:
-        """It has printed, and nothing says for which entries."""
-        first = self._printers.setdefault(cache, self._output.ticket)
-        if first != self._output.ticket and not self._output.is_muted:
-            name = getattr(catalog.objects.get(cache), "__name__", cache)
+    def _tell(self, *event: Any) -> None:
+        _libc.fflush(_C_STDOUT)
+        self._output.tell(*event)
+
+    def _before_recursion(self, cache: str, is_tasks: bool) -> None:
+        if not is_tasks:  # Afterwards, the script's text may have been shown.
+            self._recurse(cache, is_deep=False, is_tasks=False)
+
+    def _recurse(self, cache: str, is_deep: bool, is_tasks: bool) -> None:
+        """A task has printed, or the script may have, and nothing says for which entries."""
+        ticket = self._output.ticket if is_tasks else -1
+        first, was_deep = self._printers.get(cache, (ticket, False))
+        if is_tasks:
+            self._printers[cache] = first, is_deep or was_deep
+        if first != ticket and (is_deep or was_deep) and not self._output.is_muted:
             problem = (
-                f"the cached function {name} calls itself and prints, and this task may repeat what"
-                " it printed in another. Print outside it, or call it in the script first"
+                f"the cached function {_name_of(cache)} calls itself and prints, and may repeat"
+                " what it printed in a task. Print outside it, or call it in the script first"
             )
             self._output.object_to(TaskMisuse(problem), self._output.site)
 
@@ -40,35 +91,60 @@ class Fills:
         self._repeated.append(self._own(arguments) in self._entries[cache])
         self._output.is_muted = any(self._repeated)
 
-    def _end(self, cache: str, arguments: str, digests: tuple[Any, Any] | None) -> None:
+    def _end(self, cache: str, arguments: str, is_made: bool) -> None:
         arguments = self._own(arguments)
         self._repeated.pop()
         self._output.is_muted = any(self._repeated)
         entries, function = self._entries[cache], catalog.objects.get(cache)
-        if digests is None:
+        if not is_made:
             return
-        first = entries[arguments] = entries.pop(arguments, digests)
+        self._clock += 1
+        entries.pop(arguments, None)
+        entries[arguments] = self._clock
         limit = function and function.cache_parameters()["maxsize"]  # A property has no function.
-        if limit is not None and len(entries) > limit:
-            del entries[next(iter(entries))]
-        if function is None:
+        if limit is None:
             return
-        if None not in (*first, *digests) and first[0] != digests[0] and first[1] != digests[1]:
-            self._output.object_to(
-                TaskMisuse(
-                    f"an earlier task filled the cache of {function.__name__}, and an object,"
-                    f" a global or a file that it reads has changed since. Call {function.__name__}"
-                    ".cache_clear() after the change, or call it once in the script to keep the"
-                    " old result"
-                ),
-                self._output.site,
+        made, key = self._place_of(cache, arguments)
+        oldest = entries.pop(next(iter(entries))) if len(entries) > limit else 0
+        is_followed = limit <= caches.SMALL or made.entries.get(key, (0, 0))[1] is None
+        if is_followed and made.last_uses.get(key, oldest) < oldest:  # The cache had dropped it.
+            made.entries.pop(key, None)
+        self._note_uses(cache, [arguments])
+
+    def _note_uses(self, cache: str, names: list[str]) -> None:
+        for name in names:
+            made, key = self._place_of(cache, self._own(name))
+            if key in made.last_uses or len(made.last_uses) < _MOST_ENTRIES:
+                made.last_uses[key] = self._clock
+
+    def _place_of(self, cache: str, name: str) -> tuple[_Made, int]:
+        return self._made[cache].setdefault(tally.objects_in(name), _Made()), tally.hash_of(name)
+
+    def _compare(
+        self, cache: str, objects: str, source: _Digest, entries: dict[int, _Digest], is_tasks: bool
+    ) -> None:
+        made, name = self._made[cache].setdefault(self._own(objects), _Made()), _name_of(cache)
+        if not made.agrees_with(source, entries):
+            problem = (
+                f"an earlier task filled the cache of {name}, and an object, a global or a file"
+                f" that it reads has changed since. Call {name}.cache_clear() after the change, or"
+                " call it once in the script to keep the old result"
             )
+            self._output.object_to(TaskMisuse(problem), self._output.site)
+        made.add(source, entries, is_tasks)
+        if made.unlisted:
+            tally.unlisted.add(cache)
 
     def _own(self, arguments: str) -> str:
         return self._objects.names_in(self._output.ticket).own(arguments)
 
     def _forget(self, cache: str, arguments: str = "") -> None:
         self._printers.pop(cache, None)
+        self._made.pop(cache, None)
         (self._entries[cache] if arguments else self._entries).pop(
             self._own(arguments) or cache, None
         )
+
+
+def _name_of(cache: str) -> str:
+    return getattr(catalog.objects.get(cache), "__name__", cache)

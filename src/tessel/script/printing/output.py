@@ -245,7 +245,7 @@ class Output:
             self._flush()
             with self.lock:
                 self._advance(despite_doubt=despite_doubt)
-                if self._withheld.pieces or self._draft.is_needed:
+                if self._withheld.pieces or self._draft.is_needed or self.is_muted:
                     return
                 self._give_back()
                 self._advance(despite_doubt=True)

@@ -9,21 +9,29 @@ import functools
 import os
 import sys
 import traceback
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
+from types import FrameType
 from typing import Any
 
+from tessel.client import forwarding, future
 from tessel.client.link import Link
 from tessel.client.threads import is_own_thread
+from tessel.objects.renaming import trap
 from tessel.script import engine
 from tessel.script.printing.output import Output
 from tessel.script.residue.judge import Judge
 from tessel.script.residue.lines import users_line
 from tessel.values import caches, calls, codec, decoder, encoder, hooks, made, properties, reducers
+from tessel.values._openings import dict_of, watched
 from tessel.values.encoder import Encoder
 from tessel.values.entries import Entry
 from tessel.values.residue import FRESH, Lookups, Variable
 
 _CODEC = {each.__file__ for each in (codec, calls, encoder, decoder, reducers)}
+_PASSING_ON = {each.__name__ for each in (forwarding, future, trap)}
+#: A library waits so often for a property that no task has filled, and again after a new line.
+_MOST_VAIN_WAITS = 1
 
 
 class Entries:
@@ -33,8 +41,11 @@ class Entries:
         self._filled: set[str] = set()  # Holders.
         hooks.make_entry, hooks.name_of = self._make, judge.objects.name_of
         hooks.before_entry, hooks.forget_entries = self._wait, self._forget
-        hooks.before_opening = self._open
+        hooks.before_opening, hooks.opened_by = self._open, self._opened_by
+        self._vain_waits = Counter[tuple[str, int]]()  # By holder, and the count of sites.
+        self.exposed: list[object] = []  #: The last call's objects whose `__dict__` someone has.
         self._opened: object = None
+        self._filling: set[Variable] = set()  # The properties whose functions are running.
         #: Values that stand for lost ones, which the script may only delete: each with its owner.
         self._stand_ins: dict[Variable, tuple[Any, Any]] = {}
         #: It must also delete these, which may have been emptied unseen: owners and attributes.
@@ -44,10 +55,19 @@ class Entries:
         if not (hooks.has_sent_properties or caches.are_reached()):
             return
         self._judge.objects.note_call(ticket, encoder)
-        for each in encoder.objects[: encoder.written_objects]:
-            for variable in self._properties_of(each):
-                self._end(variable, ticket)
+        for each in encoder.objects[encoder.written_objects :] if watched else ():
+            if id(each) in watched and sys.getrefcount(dict_of(each)) > 2:
+                self.exposed.append(each)
         self.check()
+
+    def after_call(self) -> None:
+        exposed, self.exposed = self.exposed, []
+        self.before_copy(exposed)
+
+    def before_copy(self, objects: Iterable[object]) -> None:
+        for item in objects if watched else ():
+            if id(item) in watched and not hooks.is_pending(item):
+                self._open(item, may_guess=True)
 
     def check(self) -> None:
         stand_ins, self._stand_ins = self._stand_ins, {}
@@ -72,24 +92,46 @@ class Entries:
         self._judge.firsts.end(ticket, variable)
         self._judge.firsts.catch_up(self._link.settled)
 
-    def _open(self, item: Any) -> None:
+    def _opened_by(self, item: Any, opener: FrameType) -> None:
+        for frame, _ in traceback.walk_stack(opener):
+            name = str(frame.f_globals.get("__name__"))
+            if name.startswith("tessel.") and name not in _PASSING_ON:
+                return
+            if "__tessel__" in frame.f_globals:
+                break
+        self._open(item, may_guess=True)
+
+    def _open(self, item: Any, *, may_guess: bool = False) -> None:
         """Give an object the properties that tasks have filled, since it may now lose them."""
         is_pending = hooks.is_pending(item)
         if not (is_pending or properties.holders_of[type(item)]) or self._is_own_doing():
             return
         item = engine.get().sync(item) if is_pending else item
-        for variable, attribute in self._properties_of(item).items():
-            if attribute not in vars(item):
-                if self._judge.objects.last_call[id(item)] >= self._link.settled:
-                    self._output.drain_past_failure()
-                self._judge.firsts.catch_up(self._link.settled)
-                if not self._judge.firsts.stands(variable):
-                    continue
-                self._opened = item
-                with contextlib.suppress(Exception):  # The object may be half changed.
-                    getattr(item, attribute)
-                self._opened = None
+        firsts, last_call = self._judge.firsts, self._judge.objects.last_call.get(id(item), -1)
+        found = {v: name for v, name in self._properties_of(item).items() if v not in self._filling}
+        lacking = [variable for variable in found if found[variable] not in dict_of(item)]
+        present = found.keys() - lacking if id(item) in watched else ()
+        watched.discard(id(item))
+        if lacking and last_call >= self._link.settled:
+            if may_guess and all([*map(self._seems_unused, lacking)]):
+                firsts.empty_before |= dict.fromkeys(lacking, self._link.next_ticket)
+            else:
+                self._output.drain_past_failure()
+        firsts.catch_up(self._link.settled)
+        standing = [*filter(firsts.stands, lacking)]
+        for variable in sorted(standing, key=[*firsts.made].index) if standing[1:] else standing:
+            self._opened = item
+            with contextlib.suppress(Exception):  # The object may be half changed.
+                getattr(item, found[variable])
+            self._opened = None
+        for variable in (*present, *standing):
             self._end(variable, self._link.next_ticket)
+            hooks.tell("cleared", *variable)
+
+    def _seems_unused(self, variable: Variable) -> bool:
+        self._vain_waits[key := (variable.holder, len(self._judge.sites.by_number))] += 1
+        is_used = variable.holder in self._judge.fillers
+        return not is_used and self._vain_waits[key] > _MOST_VAIN_WAITS
 
     def _is_own_doing(self) -> bool:
         """An encoder runs the user's `__getstate__`, say."""
@@ -103,9 +145,13 @@ class Entries:
         is_awaited = self._judge.objects.last_call[id(owner)] >= self._link.settled
         is_compared = firsts.stands(variable) or (is_awaited and not firsts.is_ending(variable))
         self._doubtful.pop(variable, None)
-        value = compute()
-        if is_compared and (own := made.describe(value)):
-            firsts.note(variable, own)
+        self._filling.add(variable)
+        try:
+            value = compute()
+        finally:
+            self._filling.discard(variable)
+        if is_compared:
+            firsts.note(variable, own := made.describe(value, owner, attribute))
             if (first := firsts.other_than(variable, own)) and first.piece:
                 if not (variable.holder in self._judge.writers and first.is_array_like(own)):
                     if self._opened is not owner:
@@ -116,7 +162,7 @@ class Entries:
                 value = entry and entry.result
             elif first:
                 del vars(owner)[attribute]
-                if not ((again := made.describe(compute())) and again.is_like(own)):
+                if not made.describe(compute(), owner, attribute).is_like(own):
                     firsts.noisy.add(variable.holder)
                 elif self._opened is owner:
                     self._stand_ins[variable] = owner, value

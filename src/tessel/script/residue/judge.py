@@ -94,7 +94,8 @@ class Judge:
         self._foreseen: set[int] = set()  # Tickets that run again with foreseen variables.
         self._misjudged = Counter[int]()  # By site: how many of those were stale again.
         self._revived = 0  # The last ticket that has crashed and got the true variables.
-        self._link, self._sites, self.starts = link, sites, Starts(link, objects)
+        self.firsts = Firsts(objects.without_the_dead)
+        self._link, self.sites, self.starts = link, sites, Starts(link, objects, self.firsts)
         #: As it is line by line, after the calls that have retired. Other threads copy it first.
         self.state: State = {}
         self.changes = 0  #: How often that has changed.
@@ -109,8 +110,7 @@ class Judge:
         #: The script's own fills of caches that drop entries, with that ticket and the holder.
         #: None stands for its `cache_clear`.
         self.filled: deque[tuple[int, str, Lookups | None]] = deque()
-        self.firsts = Firsts(objects.without_the_dead)
-        self._fillers: dict[str, set[int]] = defaultdict(set)  # Sites, by a property's holder.
+        self.fillers: dict[str, set[int]] = defaultdict(set)  # Sites, by a property's holder.
         self._doubted: tuple[int, dict[Variable, Made]] = 0, {}  # A ticket, and what it made.
         self._recency: dict[str, Recency] = defaultdict(Recency)  # By holder.
         self.unread: set[Variable] = set()  #: Trials have shown calls to overwrite these unread.
@@ -148,7 +148,7 @@ class Judge:
         if self._misjudged[report.site] == _MOST_PRIMINGS:
             self._misjudged[report.site] += 1
             self.starts.take_back_later(report.site, in_order=True)
-            site = self._sites.by_number[report.site]
+            site = self.sites.by_number[report.site]
             self._link.on_notice(
                 f"{site.name} ({site.file}:{site.line}) now runs in order, since it depends on"
                 " environment variables that earlier calls set. To avoid that, pass their values"
@@ -173,7 +173,7 @@ class Judge:
             self.starts.prime_with(site, self.environment.catch_up(report.ticket))
 
     def missed_variable(self, number: int, name: str, user: str) -> JobStopped:
-        self._link.note(home_note(site := self._sites.by_number[number]), b"the environment")
+        self._link.note(home_note(site := self.sites.by_number[number]), b"the environment")
         return JobStopped(
             f"{user} has missed ${name}, which the task {site.name}, called at"
             f" {site.file}:{site.line}, leaves set. Run the same command again, and that task will"
@@ -182,12 +182,14 @@ class Judge:
         )
 
     def _take(self, report: Report, left: Left, size: int) -> None:
-        names, site = self.objects.names_in(report.ticket), self._sites.by_number[report.site]
+        names, site = self.objects.names_in(report.ticket), self.sites.by_number[report.site]
         left.start.state, left.changes = map(names.for_script, (left.start.state, left.changes))
-        left.made = names.for_script(left.made)
-        for variable, made in left.made.items():
-            made.names = [*map(names.own, made.names)]
-            self._fillers[variable.holder].add(report.site)
+        left.made, left.opened = names.for_script(left.made), names.for_script(left.opened)
+        left.emptied = names.for_script(left.emptied)
+        for variable, made in (*left.made.items(), *left.emptied.items()):
+            self.fillers[variable.holder].add(report.site)
+            if made:
+                made.names = [*map(names.own, made.names)]
         self.catch_up(report.ticket)
         for holder, lookups in left.lookups.items():
             lookups.names = [*map(names.own, lookups.names)]
@@ -229,7 +231,7 @@ class Judge:
 
     def accepts_crash(self, report: Report) -> bool:
         """A call that dies leaves no ticket, so it gets one more run, from the whole state."""
-        trial, site = self._trial, self._sites.by_number[report.site]
+        trial, site = self._trial, self.sites.by_number[report.site]
         if trial and trial.first.report.ticket == report.ticket and not trial.is_exact:
             raise self._refusal(trial.first, self._truth(trial.first))
         self.catch_up(report.ticket)
@@ -284,8 +286,8 @@ class Judge:
     def refusal(self, sites: list[Site], what: object, user: str = "") -> JobStopped:
         """Return an error that stops the job, whose next run then needs no state from workers."""
         holder = what.holder if isinstance(what, Variable) else str(what)
-        numbers = *self.writers.get(holder, ()), *self._fillers.get(holder, ())
-        writers = [self._sites.by_number[number] for number in numbers]
+        numbers = *self.writers.get(holder, ()), *self.fillers.get(holder, ())
+        writers = [self.sites.by_number[number] for number in numbers]
         for key in {home_note(site) for site in (*sites, *writers)}:
             self._link.note(key, holder.encode())
         user = user or f"the task {sites[0].name}, called at {sites[0].file}:{sites[0].line},"
@@ -441,7 +443,7 @@ class Judge:
         first, truth = trial.first, self._truth(trial.first)
         if not trial.is_exact:
             raise self._refusal(first, truth)
-        meetings, site = first.meetings(truth), self._sites.by_number[first.report.site]
+        meetings, site = first.meetings(truth), self.sites.by_number[first.report.site]
         built_on = [v for v in self._unexplained(trial, second) if v in second.left.changes]
         variable = min(
             built_on or (m.variable for m in meetings if not line.habits.has_passed(m)),
@@ -475,6 +477,13 @@ class Judge:
 
     def _lacks_first(self, line: _Line, run: _Run) -> bool:
         """Have a call run again unless its properties began as the ones that are kept."""
+        is_changed = set(run.left.emptied and residue.differing(self._truth(run), run.start))
+        if not is_changed.isdisjoint(run.left.emptied) or any(
+            was_filled != (variable in self.firsts.made)
+            for variable, was_filled in run.left.opened.items()
+        ):
+            self._give_firsts(line, run)
+            return True
         given = (v for v in run.start if v.holder.startswith(properties.HOLDER))
         for variable in (*given, *self.firsts.given.intersection(run.left.made)):
             own, true = (Entry.result_in(e.get(variable, FRESH)) for e in (run.start, self.state))
@@ -486,18 +495,19 @@ class Judge:
     def _agrees_with_firsts(self, line: _Line, run: _Run) -> bool:
         """Stop if a call has filled a property otherwise than the first did.
 
-        Either value may be the right one, since the property may have been emptied unseen. But a
-        work array begins with any bytes, so its call runs again with the first's.
+        But a work array begins with any bytes, and a call that empties a property needs its value
+        only once. Those calls run again with the first's.
         """
         firsts, (ticket, last) = self.firsts, self._doubted
         for variable, made in run.left.made.items():
-            if Entry.is_made_elsewhere(run.start.get(variable, FRESH)):  # It has deleted that.
-                firsts.replace(variable, made)
+            if run.report.ticket < firsts.empty_before.get(variable, 0):
+                raise self.refusal([self.sites.by_number[run.report.site]], variable)
             if (first := firsts.other_than(variable, made)) is None:
                 continue
             is_changed = variable.holder in self.writers or variable in run.left.changes
-            if first.piece and not (is_changed and first.is_array_like(made)):
-                raise self.refusal([self._sites.by_number[run.report.site]], variable)
+            is_given = variable in run.left.emptied or (is_changed and first.is_array_like(made))
+            if first.piece and not is_given:
+                raise self.refusal([self.sites.by_number[run.report.site]], variable)
             if first.piece and (value := self.state.get(variable, FRESH)).pieces is not None:
                 self.state[variable] = Entry.with_result(value, first.piece)
                 firsts.given.add(variable)
@@ -506,7 +516,7 @@ class Judge:
                 self._doubted = run.report.ticket, run.left.made
                 self.starts.run_again(run.report, Start(self._sample(run.start), _MOST_BYTES))
             elif last[variable].is_like(made):
-                raise self.refusal([self._sites.by_number[run.report.site]], variable)
+                raise self.refusal([self.sites.by_number[run.report.site]], variable)
             else:
                 firsts.noisy.add(variable.holder)
         for variable, made in () if self.starts.takes_back else run.left.made.items():
@@ -529,10 +539,12 @@ class Judge:
             v: habits.unknown(self.state.get(v, FRESH)) if value is None else value
             for v, value in outcomes.items()
         }
+        for variable, made in run.left.emptied.items():
+            self.firsts.empty(variable, made)
         changes = {
             v: changes[v] for v in changes if changes[v].digest != self.state.get(v, FRESH).digest
         }
-        site, line.since_priming = self._sites.by_number[run.report.site], line.since_priming + 1
+        site, line.since_priming = self.sites.by_number[run.report.site], line.since_priming + 1
         line.calls += 1
         if viewed := self.viewed.get(site.number, set()).intersection(changes):
             raise self.refusal([site], max(viewed))
@@ -578,7 +590,7 @@ class Judge:
 
     def _refusal(self, run: _Run, truth: State) -> JobStopped:
         lost = [v for v, value in truth.items() if value.pieces is None or not value.can_travel]
-        return self.refusal([self._sites.by_number[run.report.site]], max(lost or truth))
+        return self.refusal([self.sites.by_number[run.report.site]], max(lost or truth))
 
 
 def _is_sampled(calls: int) -> bool:

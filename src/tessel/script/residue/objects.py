@@ -12,9 +12,10 @@ from collections.abc import Callable, Container, Sequence
 from typing import Any, TypeVar
 
 from tessel.values import caches, hooks, properties
+from tessel.values._openings import watched
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
-from tessel.values.residue import INPUT_STEP, OBJECT, SERIAL, State, Variable
+from tessel.values.residue import INPUT_STEP, OBJECT, SERIAL, Variable
 
 _MOST_IN_A_CALL = 1024  #: Unless some have properties.
 _T = TypeVar("_T")
@@ -51,11 +52,11 @@ class Names:
     def for_script(self, state: dict[Variable, _T]) -> dict[Variable, _T]:
         return {v._replace(name=self.own(v.name)): value for v, value in state.items()}
 
-    def within_reach(self, state: State) -> State:
+    def within_reach(self, state: dict[Variable, _T]) -> dict[Variable, _T]:
         known, inputs = set(self.serials.values()), set(self.inputs)
         return _only(state, lambda serial: serial in known or serial // INPUT_STEP in inputs)
 
-    def for_worker(self, state: State) -> State:
+    def for_worker(self, state: dict[Variable, _T]) -> dict[Variable, _T]:
         numbers = {serial: number for number, serial in self.serials.items()}
 
         def name(found: re.Match[str]) -> str:
@@ -75,6 +76,7 @@ class Named:
         self._count = itertools.count(1)
         self._living: dict[int, tuple[int, object]] = {}  # By id: a serial, and a weak reference.
         self._calls: dict[int, Names] = {}  # By ticket.
+        self._written: set[int] = set()  # Their ids, if they now stand for a version.
         self._tickets: deque[int] = deque()
         self.last_call: dict[int, int] = {}  #: Tickets, by the id of each that is alive.
 
@@ -83,10 +85,15 @@ class Named:
         has_properties = any(map(properties.holders_of.__getitem__, classes))
         counts = (properties.can_be_named if has_properties else _may_be_a_key).__getitem__
         if has_properties or (caches.are_reached() and any(map(counts, classes))):
-            numbered = itertools.islice(enumerate(encoder.objects), encoder.written_objects, None)
-            found = ((n, each) for n, each in numbered if counts(type(each)))
+            found = (
+                (n, each)
+                for n, each in enumerate(encoder.objects)
+                if counts(type(each)) and (n >= encoder.written_objects or id(each) in self._living)
+            )
             first_found = itertools.islice(found, None if has_properties else _MOST_IN_A_CALL)
             serials = {n: self._serial(each, ticket) for n, each in first_found}
+            written = (encoder.objects[n] for n in serials if n < encoder.written_objects)
+            self._written.update(map(id, written))
         elif not (encoder.inputs and (hooks.has_sent_properties or caches.are_reached())):
             return
         self._calls[ticket] = Names(ticket, serials, encoder.inputs)
@@ -123,8 +130,15 @@ class Named:
                 serial or next(self._count),
                 weakref.ref(instance, lambda _: self._forget(key)),
             )
+        elif serial and key in self._written:
+            self._written.remove(key)
+            self._living[key] = serial, self._living[key][1]
+        if properties.holders_of[type(instance)]:
+            watched.add(key)
         self.last_call[key] = max(ticket, self.last_call.get(key, 0))
         return self._living[key][0]
 
     def _forget(self, key: int) -> None:
         del self._living[key], self.last_call[key]
+        self._written.discard(key)
+        watched.discard(key)

@@ -4,20 +4,17 @@ from msgspec.structs import replace
 
 from tessel.client.link import Link
 from tessel.protocol.script import Redo, Report, Retired
+from tessel.script.residue.firsts import Firsts
 from tessel.script.residue.objects import Named, Names
 from tessel.values import residue
 from tessel.values.residue import Keys, Settings, Start
 
 
-def _translated(start: Start, names: Names) -> Start:
-    return replace(start, state=names.for_worker(start.state))
-
-
 class Starts:
     """It collects orders, which the retiring thread then sends."""
 
-    def __init__(self, link: Link, objects: Named) -> None:
-        self._link, self._objects = link, objects
+    def __init__(self, link: Link, objects: Named, firsts: Firsts) -> None:
+        self._link, self._objects, self._firsts = link, objects, firsts
         self._primers: dict[int, Start] = {}  # By site.
         self._unsent: set[int] = set()  # Of those sites.
         self._again: dict[int, Start] = {}  # By ticket.
@@ -33,7 +30,11 @@ class Starts:
     def run_again(self, report: Report, start: Start) -> None:
         if start.variables is None:
             start = replace(start, variables=self.variables)
-        self._again[report.ticket] = _translated(start, self._objects.names_in(report.ticket))
+        self._again[report.ticket] = self._translated(start, self._objects.names_in(report.ticket))
+
+    def _translated(self, start: Start, names: Names) -> Start:
+        filled = [*names.for_worker(self._firsts.made.copy())]
+        return replace(start, state=names.for_worker(start.state), filled=filled)
 
     def run_with(self, report: Report, variables: Settings) -> None:
         """Have a call run again as its line's do, but for its variables."""
@@ -42,7 +43,7 @@ class Starts:
     def prime(self, site: int, start: Start, names: Names) -> None:
         """This is for the calls that are not yet sent."""
         start = replace(start, variables=self._primer(site).variables, keys=self._primer(site).keys)
-        self._primers[site] = _translated(start, names)
+        self._primers[site] = self._translated(start, names)
         self._unsent.add(site)
 
     def prime_with(self, site: int, variables: Settings) -> None:

@@ -10,7 +10,6 @@ x.__dict__         opening(x).__dict__, and likewise `vars(x)`, `del x.a` and `d
 
 import ast
 import copy
-import functools
 import sys
 import types
 from collections.abc import Collection, Iterator
@@ -25,9 +24,6 @@ from tessel.usercode.gating.syntax import calling, fields, nodes_of, placed, roo
 from tessel.values import hooks
 
 _CHANGING_METHODS = {"update", "setdefault", "pop", "append", "extend", "insert", "add", "remove"}
-_CACHING = {
-    maker.__code__ for maker in (functools.cache, functools.lru_cache, functools.lru_cache())
-}
 
 
 def add_notices(tree: ast.AST, imported: Collection[str]) -> None:
@@ -193,8 +189,4 @@ def decorator(function: Any) -> Any:
     package = kinds.package_of(function)
     if package == "numba":
         return lambda decorated: function(originals.restore(decorated))
-    if type(function) is types.FunctionType and function.__code__ in _CACHING:
-        from tessel.values import caches
-
-        return functools.partial(caches.decorate, function)
     return decorating(function)
