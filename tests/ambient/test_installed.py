@@ -103,3 +103,37 @@ def test_same_command_waits_for_a_task_that_changed_a_setting(site, tmp_path):
 
     assert stopped.stdout == "" and "run the same command again" in stopped.stderr, str(stopped)
     assert outcome.stdout == "[(0, 0), (0, 2), (1, 0), (1, 4)] 2\n", str(outcome)
+
+
+@pytest.mark.parametrize(
+    ("library", "body", "ending"),
+    [
+        ("glacier", "glacier.simulate('method', member)", "draw()"),
+        ("glacier", "glacier.simulate('anew', member)", "draw()"),
+        ("glacier", "glacier.simulate('state', member)", "tessel.task(lambda: draw())()"),
+        ("glacier", "glacier.simulate('compiled', member)", "tessel.task(lambda: draw())()"),
+        (
+            "polars",
+            "member and polars.set_random_seed(1), polars.Series(range(999)).sample(2)",
+            "draw()",
+        ),
+        ("torch", "bool(member and torch.manual_seed(member)), torch.rand(2).tolist()", "draw()"),
+    ],
+)
+def test_draw_goes_on_from_a_seeding_that_was_not_foreseen(library, body, ending, site, tmp_path):
+    if library == "torch" and importlib.util.find_spec(library) is None:
+        pytest.skip("torch is not installed")
+    script = f"""
+        import sys; sys.path.append({str(site)!r})
+        import tessel
+        def draw(member=None):
+            import {library}
+            return str(({body}))
+        first = tessel.task(draw)(1)
+        print({ending}, first)
+    """
+    expected, stopped = run_with_oracle(EMBEDDED, tmp_path, {SCRIPT: script})
+    again = EMBEDDED.run(tmp_path / "work")
+
+    assert stopped.stdout == "" and (SCRIPT, 6) in lines_named(stopped.stderr), str(stopped)
+    assert_same(expected, again)

@@ -22,7 +22,15 @@ from tessel.ambient.binding import Binding
 from tessel.ambient.carried import Carried
 from tessel.ambient.generators import GENERATORS
 from tessel.ambient.handed import Taken
-from tessel.ambient.installed import importing, packages, places, purposes, results, settings
+from tessel.ambient.installed import (
+    importing,
+    packages,
+    places,
+    purposes,
+    results,
+    seedings,
+    settings,
+)
 from tessel.ambient.installed.replayer import Replayer
 from tessel.ambient.installed.steps import Step
 from tessel.ambient.standard_input import Bait
@@ -64,6 +72,7 @@ class Guest:
         self._input = Bait()
         self._binding = Binding()
         exits.watch()
+        seedings.watch()
         importing.listen(self._before_import)
         hooks.inspect_object = results.inspect
         self.after_imports()
@@ -109,6 +118,7 @@ class Guest:
             self.carried.unmark()
             settings.begin_task()  # It gives new objects their dicts, which would pass for a draw.
             self.replayer.mark()
+            seedings.mark()
             self._expected = [n[len(LIBRARY) :] for n in contents.watched if n.startswith(LIBRARY)]
             self._binding.take(cores)
             if cores != self.cores or contents.threads != self._threads:
@@ -177,6 +187,9 @@ class Guest:
         return lambda: self._imported.update(changed() - own)
 
     def _check_generators(self) -> None:
+        for kept, *uses in seedings.take_uses():
+            facts = kept.began_seeded, kept.is_followed, kept.is_hidden
+            hooks.tell("task used", kept.name, *uses, *facts)
         for name, stream, before in self._streams:
             if pickle.dumps(stream) != before:
                 self.state = None

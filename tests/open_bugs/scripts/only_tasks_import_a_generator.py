@@ -1,7 +1,7 @@
-#: Wrong answers
-#: A task seeds the generator of a library that the script has yet to import. Later draws with no seed, in tasks or in
-#: the script, do not go on from it. Import the library at the top of the script.
-#: Shows: another stdout: exit status 0
+#: Correct scripts that are refused
+#: A draw that goes on from a task's seeding, if the script had yet to import that library. The job stops, and the same
+#: command then runs those tasks in the script. Import the library at the top.
+#: Shows: a task seeds it, and the script then draws from it
 """Polars is imported only inside a function."""
 
 from tessel import task

@@ -1,7 +1,7 @@
-#: Wrong answers
-#: Tasks seed a library's generator inside one of its routines, and the script never seeds it. The script's later draws
-#: do not go on from theirs. Seed it in the script before each draw there.
-#: Shows: another stdout: exit status 0
+#: Correct scripts that are refused
+#: A draw from a library's generator that its import, or one of its routines in another process, has seeded. The job
+#: stops, and the same command then runs those tasks in the script. Seed it wherever you draw.
+#: Shows: a task seeds it, and the script then draws from it
 """A made-up library's routine seeds Polars."""
 
 import sys

@@ -8,24 +8,19 @@ import contextlib
 import dataclasses
 import functools
 import itertools
-import marshal
-import os
-import signal
 import sys
-import warnings
 from collections.abc import Callable
 from types import FrameType
 from typing import Any
 
 from tessel.ambient import patches
-from tessel.ambient.installed import outside, packages, streams, ways
+from tessel.ambient.installed import outside, packages, seedings, streams, ways
+from tessel.ambient.installed.forks import in_a_fork
 from tessel.ambient.installed.steps import CALL, ENTER, EXIT, Step
 from tessel.ambient.installed.streams import Reading, Stream
 from tessel.ambient.installed.surveys import Survey, packages_among
 from tessel.ambient.libraries import TABLES
 from tessel.values import codec, errors, hooks
-
-_TEST_SECONDS = 60
 
 
 class GoneTooFar(Exception):
@@ -54,7 +49,7 @@ class _Seeding:
             return {address: reading[address,] for address in moved}
 
         if moved - self.masks.keys():
-            for at, again in (_in_a_fork(seed_again) or {}).items():
+            for at, again in (in_a_fork(seed_again) or {}).items():
                 self.masks[at] = streams.mask_of_seeding(first[at,], now[at,], again)
         own = {address: mask for address in moved if (mask := self.masks.get(address))}
         moves = streams.stretches(first, now, own) if moved <= self.masks.keys() else None
@@ -130,6 +125,7 @@ class Replayer:
     def _seed(self, step: Step, way: ways.Way) -> None:
         function, (args, kwargs) = ways.follow(way[:-1], self._entered), way[-1][1]
         seed, key = functools.partial(function, *args, **kwargs), repr(way[:-1]).encode()
+        seedings.mark()
         if known := self._seedings.get(key):
             stream, older = known.stream, known.stream.held()
             seed()
@@ -139,6 +135,8 @@ class Replayer:
             seed()
             stream = Stream(survey.changes(), survey.objects)
         self._seedings[key] = _Seeding(step, function, seed, stream, stream.read())
+        for kept, _, _ in seedings.take_uses():
+            kept.is_followed |= step.seeds
 
     def before_task(self, code: bytes, values: list[Any]) -> None:
         """`code` has the names that the task uses, and `values` all that it is given."""
@@ -169,7 +167,7 @@ class Replayer:
             sys.setprofile(None)
         if (drawn := self._drawn if self._seeded else self._moved()) is not None:
             test = functools.partial(drawn.stream.is_reset_by, drawn.again, drawn.last, drawn.first)
-            if _in_a_fork(test):
+            if in_a_fork(test):
                 errors.misuse(
                     f"the task draws from a generator of {drawn.step.package}, which"
                     f" {drawn.step.line} has seeded, and tasks that run at once cannot share one"
@@ -188,25 +186,3 @@ class Replayer:
 
     def _moved(self) -> _Seeding | None:
         return next((each for each in self._seedings.values() if each.stream.moved()), None)
-
-
-def _in_a_fork(test: Callable[[], Any]) -> Any:
-    """Return what a test gives, or None, and keep what it changes or prints from this process."""
-    reading, writing = os.pipe()
-    with warnings.catch_warnings(action="ignore"):  # About other threads.
-        child = os.fork()
-    if not child:
-        try:
-            signal.signal(signal.SIGALRM, signal.SIG_DFL)
-            signal.alarm(_TEST_SECONDS)  # One of those may have held a lock.
-            for descriptor in 1, 2:
-                os.dup2(os.open(os.devnull, os.O_WRONLY), descriptor)
-            with outside.forbidden(), open(writing, "wb") as pipe:
-                pipe.write(marshal.dumps(test()))
-        finally:
-            os._exit(0)
-    os.close(writing)
-    with open(reading, "rb") as answers:
-        answer = answers.read()
-    os.waitpid(child, 0)
-    return marshal.loads(answer) if answer else None

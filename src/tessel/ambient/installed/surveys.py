@@ -66,11 +66,7 @@ class Survey:
             if name.partition(".")[0] in self._packages and packages.is_surveyed(name)
         }
         roots = [packages.names_of(sys.modules[name]) for name in reversed(self._modules.values())]
-        self.objects, self._holders = _survey.reach(
-            [*roots, *self._context.values(), *more],
-            _fences(len(sys.modules)),
-            _own_classes(len(sys.modules)),
-        )
+        self.objects, self._holders = reach([*roots, *self._context.values(), *more])
 
     def changes(self) -> Changes:
         places = self._places(_indexes(self._memory, _survey.copy(self._spans)))
@@ -162,6 +158,11 @@ def _own_classes(module_count: int) -> list[Any]:
     ]
 
 
+def reach(roots: list[Any]) -> tuple[list[Any], bytes]:
+    """Return all that these lead to, and for each the index of its holder, or -1, as a word."""
+    return _survey.reach(roots, _fences(len(sys.modules)), _own_classes(len(sys.modules)))
+
+
 def reachable(
     roots: list[Any], more_fences: Iterable[Any] = (), closed: Iterable[type] = ()
 ) -> list[Any]:
@@ -175,8 +176,8 @@ def packages_among(values: list[Any]) -> set[str]:
     return {*map(packages.of, (*values, *kinds, *filter(callable, objects)))} - {""}
 
 
-def blocks_of(objects: list[Any]) -> bytes:
-    return with_blocks(_insides(objects))
+def blocks_of(objects: list[Any], depth: int = _DEPTH) -> bytes:
+    return with_blocks(_insides(objects), depth)
 
 
 def all_memory(objects: list[Any], more: Iterable[Span], but: Collection[str]) -> bytes:

@@ -13,6 +13,7 @@ from tessel.script.ambient.fills import Fills
 from tessel.script.ambient.foresight import foresee
 from tessel.script.ambient.homebound import Homebound
 from tessel.script.ambient.installed import draws
+from tessel.script.ambient.installed.turns import Turns
 from tessel.script.ambient.leftovers import Leftovers
 from tessel.script.ambient.uses import Uses
 from tessel.script.printing.logs import Logs
@@ -30,6 +31,7 @@ class Follower:
         Fills(output, heir.objects)
         Logs(output)
         self.leftovers = Leftovers(link, output, sites)
+        self._turns = Turns(output, self.leftovers.keep_home)
         self._exit_handlers: list[bytes] = []
         output.notices["at exit"] = self._exit_handlers.append
         uses = Uses(output)
@@ -75,6 +77,7 @@ class Follower:
             if generator.reseeded:
                 self._output.tell("set", generator.place, "")
             generator.mark()
+        self._turns.look()
 
     def before_print(self) -> None:
         """Put the script's draws before what it prints of them."""

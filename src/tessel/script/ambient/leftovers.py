@@ -101,6 +101,13 @@ class Leftovers:
         while self._notes:
             self._link.note(*self._notes.popitem())
 
+    def keep_home(self, problem: str, package: str, sites: list[int]) -> None:
+        """Stop the job, and have its next run keep these sites' calls in the script."""
+        for site in sites:
+            self._notes[home_note(self._sites.by_number[site])] = package.encode()
+        again = "Or run the same command again, and those tasks will run in the script"
+        self._output.object_to(TaskMisuse(f"{problem}. {again}"), sites[0])
+
     def _after_call(self, site: Site, key: object, seeded: set[str]) -> None:
         changes = self._foreseen[site.number]
         for package in seeded:

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient import generators
-from tessel.ambient.installed import outside, packages, settings, streams
+from tessel.ambient.installed import outside, packages, seedings, settings, streams
 from tessel.script.ambient.installed import history
 from tessel.script.ambient.installed.history import Seeded
 
@@ -108,7 +108,7 @@ def take_on(others: list[Callable[[], object]]) -> None:
 def find_generator(seed: Callable[[int], Any]) -> None:
     """A task is about to seed it anyway. The number makes words that nothing else has."""
     known = {*history.seeded.values()}
-    with contextlib.suppress(Exception), _unseen(), generators.put_back():
+    with contextlib.suppress(Exception), _unseen(), generators.put_back(), seedings.unheard():
         seed(20_240_229)
         for seeded in {*history.seeded.values()} - known:
             seeded.is_probe = True

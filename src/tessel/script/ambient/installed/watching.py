@@ -20,11 +20,12 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient import patches
-from tessel.ambient.installed import _taps, packages, settings, steps, ways
+from tessel.ambient.installed import _taps, packages, seedings, settings, steps, ways
 from tessel.ambient.installed.outside import Effects
 from tessel.ambient.installed.steps import CALL, ENTER, SEEDS, Step
 from tessel.ambient.installed.streams import Stream
 from tessel.ambient.installed.surveys import Changes, Survey
+from tessel.paths.hooks import unwatched
 from tessel.script.ambient.installed import draws, history
 from tessel.values.catalog import catalog
 from tessel.values.errors import CannotTravel
@@ -109,6 +110,8 @@ _unheld: set[tuple[int, type, int]] = set()  # Those not found, with the number 
 def watch_settings() -> None:
     settings.in_use = lambda: _in_use(len(sys.modules), len(vars(sys.modules["__main__"])))
     settings.watch()
+    seedings.unwatched = unwatched
+    seedings.watch()
 
 
 @functools.lru_cache(maxsize=1)
