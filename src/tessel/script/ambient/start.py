@@ -1,7 +1,9 @@
 """What must be watched from the script's first line. It leaves NumPy for the script to import."""
 
 from tessel.ambient import compiled, generators, limits, media, signals, variables  # noqa: F401  (They watch.)
+from tessel.ambient.installed import seedings
 from tessel.intercept import variables as touches
+from tessel.paths.hooks import unwatched
 from tessel.script.ambient import recordings
 from tessel.script.ambient.installed import watching
 from tessel.script.printing.output import Output
@@ -13,5 +15,6 @@ def watch(output: Output) -> None:
     variables.follow()
     touches.log.is_on = True
     properties.watch()
+    seedings.unwatched = unwatched
     watching.watch_settings()
     recordings.watch(output)

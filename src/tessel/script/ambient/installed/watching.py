@@ -25,7 +25,6 @@ from tessel.ambient.installed.outside import Effects
 from tessel.ambient.installed.steps import CALL, ENTER, SEEDS, Step
 from tessel.ambient.installed.streams import Stream
 from tessel.ambient.installed.surveys import Changes, Survey
-from tessel.paths.hooks import unwatched
 from tessel.script.ambient.installed import draws, history
 from tessel.values.catalog import catalog
 from tessel.values.errors import CannotTravel
@@ -110,7 +109,6 @@ _unheld: set[tuple[int, type, int]] = set()  # Those not found, with the number 
 def watch_settings() -> None:
     settings.in_use = lambda: _in_use(len(sys.modules), len(vars(sys.modules["__main__"])))
     settings.watch()
-    seedings.unwatched = unwatched
     seedings.watch()
 
 
