@@ -4,10 +4,10 @@ import gzip
 
 import pytest
 
-from tests.support.scripts import SCRIPT, run_with_oracle, write_files
+from tests.support.scripts import PYTHON, SCRIPT, run_with_oracle, write_files
 
 START = """
-import atexit, contextlib, gzip, os, time
+import atexit, contextlib, gzip, os, sys, time
 from pathlib import Path
 import tessel
 
@@ -29,6 +29,42 @@ def let_it_fail():
     Path(GATE).touch()
 """
 FILES = {"table": "head\n", "inputs/a": "1", "inputs/b": "2", "state": "0000"}
+LIBRARY = """
+import contextlib
+from pathlib import Path
+
+@contextlib.contextmanager
+def marking(path, is_wanted):
+    try:
+        yield
+    finally:
+        if is_wanted:
+            Path(path).touch()
+
+def once(function, member):
+    with marking("marker", member):
+        function()
+
+def each(function):
+    for member in range(3):
+        try:
+            function(member)
+        finally:
+            if member:
+                Path("marker").touch()
+
+def members():
+    for member in range(2):
+        with marking("marker", member):
+            yield member
+"""
+FILES["site-packages/library.py"] = LIBRARY
+FILES["site-packages/library-1.dist-info/RECORD"] = "library.py,,"
+RESET = """
+Path(GATE).unlink(missing_ok=True)
+sys.path.append(os.path.abspath("site-packages"))
+import library
+"""
 CASES = {
     "rows": """
 for member in range(4):
@@ -154,6 +190,59 @@ for member in range(4):
         Path("state").write_text(f"{member} ended")
 let_it_fail()
 """,
+    "clean-up only in a later turn": """
+for member in range(3):
+    try:
+        if member < 2:
+            model(member == 0, f"log{member}")
+    finally:
+        if member:
+            Path(f"marker{member}").touch()
+let_it_fail()
+""",
+    "clean-up of one turn's calls": """
+def run(group):
+    with library.marking(f"marker{group}", group):
+        for member in range(2):
+            with contextlib.nullcontext():
+                model((group, member) == (1, 0), f"log{group}{member}")
+        with contextlib.nullcontext():
+            pass
+
+def outer(number):
+    with library.marking(f"outer{number}", number):
+        for group in range(3):
+            run(group + 3 * number)
+
+outer(0), outer(1)
+let_it_fail()
+""",
+    "a generator's clean-up in a later turn": """
+def members():
+    try:
+        for member in range(4):
+            try:
+                yield member
+            finally:
+                with contextlib.nullcontext():
+                    if member:
+                        Path(f"marker{member}").touch()
+    finally:
+        Path("ended").touch()
+
+for member in members():
+    model(member == 1, f"log{member}")
+let_it_fail()
+""",
+    "a library's clean-up in a later call": """
+for member in range(3):
+    library.once(lambda: [model(member == 0, f"log{member}")].clear(), member)
+let_it_fail()
+""",
+    "a library's clean-up in a later turn": """
+let_it_fail()
+library.each(lambda member: [model(member == 0, f"log{member}")].clear())
+""",
     "clean-up that begins after the call": """
 model(True, "log")
 try:
@@ -185,12 +274,40 @@ let_it_fail()
 
 @pytest.mark.parametrize("case", CASES)
 def test_the_files_are_those_of_the_line_by_line_run(case, cluster, tmp_path):
-    files = FILES | {SCRIPT: START + "Path(GATE).unlink(missing_ok=True)\n" + CASES[case]}
+    files = FILES | {SCRIPT: START + RESET + CASES[case]}
     expected, actual = run_with_oracle(cluster.runner, tmp_path, files)
     assert "blew up" in expected.stderr and "blew up" in actual.stderr, str(actual)
     assert actual.files == expected.files
     assert "may hold" not in actual.stderr
     assert {path.stat().st_nlink for path in tmp_path.glob("**/inputs/*")} == {1}
+
+
+def test_files_that_were_open_before_the_import_go_back(tmp_path):
+    early = 'rows, table = open("rows", "w"), open("table", "a")\nrows.write("heading")\n'
+    lines = """
+for member in range(4):
+    print(member, file=rows)
+    print(member, file=table, flush=True)
+    model(member == 1, f"log{member}")
+let_it_fail()
+"""
+    files = FILES | {SCRIPT: early + START + RESET + lines}
+    expected, actual = run_with_oracle(PYTHON, tmp_path, files)
+    assert "blew up" in actual.stderr and "may hold" not in actual.stderr, str(actual)
+    assert actual.files == expected.files
+
+
+def test_a_librarys_file_that_was_open_before_the_import_is_named(tmp_path):
+    early = 'import gzip\nrows = gzip.open("rows.gz", "wt")\n'
+    lines = 'model(True, "log")\nrows.write("after")\nlet_it_fail()\n'
+    write_files(work := tmp_path / "work", {SCRIPT: early + START + lines})
+    assert "rows.gz may hold" in PYTHON.run(work).stderr
+
+
+def test_the_clean_up_of_a_librarys_generator_is_named(cluster, tmp_path):
+    lines = "for member in library.members():\n    model(member == 0, 'log')\nlet_it_fail()\n"
+    write_files(work := tmp_path / "work", FILES | {SCRIPT: START + RESET + lines})
+    assert "marker may hold" in cluster.runner.run(work).stderr
 
 
 @pytest.mark.parametrize("use", ["pass", "tessel.sync(result)"])

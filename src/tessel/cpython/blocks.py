@@ -111,10 +111,24 @@ def running(code: CodeType, offset: int) -> set[Cleanup]:
 
 
 @functools.lru_cache(maxsize=64)
-def cleans_up_after_yield(code: CodeType, line: int) -> bool:
-    """Say whether a generator comes to this line if it is closed."""
+def around_yields(code: CodeType) -> set[Cleanup]:
+    """Return the clean-ups that a generator may come to if it is closed."""
     offsets = (step.offset for step in _listing(code).steps if step.opname == "YIELD_VALUE")
-    return any(line in each.lines for offset in offsets for each in cleanups_around(code, offset))
+    return {each for offset in offsets for each in cleanups_around(code, offset)}
+
+
+def cleans_up_each_turn(code: CodeType, offset: int) -> bool:
+    """Say whether one frame can come back to this offset from a clean-up that is around it."""
+    for cleanup in cleanups_around(code, offset):
+        listing = _listing(code)
+        for at, step in enumerate(listing.steps):
+            is_its = step.positions and step.positions.lineno in cleanup.lines
+            if not is_its or not step.opname.startswith("CALL"):
+                continue
+            is_part = cleanup in running(code, step.offset)
+            if is_part and _step_at(listing, offset) in _reachable(listing, at, may_raise=True):
+                return True
+    return False
 
 
 def _clauses(listing: _Listing, start: int) -> Iterator[Clause]:
@@ -140,8 +154,8 @@ def _goes_on(listing: _Listing, start: int) -> bool:
     return any(listing.steps[at + 1].opname != "RERAISE" for at in reached)
 
 
-def _reachable(listing: _Listing, start: int) -> set[int]:
-    """Return the steps that may follow from this one if none raises."""
+def _reachable(listing: _Listing, start: int, *, may_raise: bool = False) -> set[int]:
+    """Return the steps that may follow from this one."""
     seen, unvisited = set[int](), [start]
     while unvisited:
         if (at := unvisited.pop()) not in seen:
@@ -150,6 +164,9 @@ def _reachable(listing: _Listing, start: int) -> set[int]:
                 unvisited.append(listing.position[step.argval])
             if not step.opname.startswith(_NO_NEXT):
                 unvisited.append(at + 1)
+            for entry in listing.table if may_raise else ():
+                if entry.start <= step.offset < entry.end:
+                    unvisited.append(listing.position[entry.target])
     return seen
 
 

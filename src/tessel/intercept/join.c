@@ -23,6 +23,12 @@ typedef struct {
 static Hook hooks[MAX_HOOKS];
 static int hook_count;
 
+/* What a look-up could give before the hooks came. A name may have several versions and homes. */
+static struct {
+    uintptr_t old, own;
+} moves[4 * MAX_HOOKS];
+static int move_count;
+
 static int by_name(const void *one, const void *other) {
     return strcmp(((Hook *)one)->name, ((Hook *)other)->name);
 }
@@ -71,6 +77,10 @@ static int redirect_symbols(struct dl_phdr_info *info, size_t size, void *contex
         ElfW(Sym) *symbol = &libc.symbols[at];
         const Hook *hook =
             is_defined_function(symbol) ? find_hook(libc.names + symbol->st_name) : NULL;
+        if (hook && move_count < 4 * MAX_HOOKS) {
+            moves[move_count].old = info->dlpi_addr + symbol->st_value;
+            moves[move_count++].own = hook->own;
+        }
         if (hook)
             error = store(&libc, (uintptr_t *)&symbol->st_value, hook->own - info->dlpi_addr);
     }
@@ -163,6 +173,13 @@ int redirect_libc(void) {
     static pthread_once_t once = PTHREAD_ONCE_INIT;
     pthread_once(&once, redirect_once);
     return failure;
+}
+
+/* See `looked_up.py`. */
+void tessel_redirect_pointer(uintptr_t *slot) {
+    for (int at = 0; at < move_count; at++)
+        if (*slot == moves[at].old)
+            *slot = moves[at].own;
 }
 
 /* `library` is for programs to preload. Returns 0 or an error's number. */

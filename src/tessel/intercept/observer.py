@@ -3,9 +3,10 @@
 import ctypes
 import os
 from collections.abc import Iterable
-from typing import Literal
+from functools import partial
+from typing import Any, Literal
 
-from tessel.intercept import layout
+from tessel.intercept import layout, looked_up
 from tessel.intercept.preload import loadable_name, loaded
 
 #: A status, a link's own status, a read, a listing, or an opening to add or change.
@@ -38,7 +39,8 @@ def attach(run: str) -> None:
 
 
 def adopt() -> None:
-    """Keep what may be written through the streams and mappings that the process already has."""
+    """Keep what may be written through the process's functions, streams and mappings so far."""
+    looked_up.redirect()
     _library.tessel_log_adopt_streams()
     _library.tessel_log_adopt_mappings()
 
@@ -63,12 +65,18 @@ def pause(change: int) -> None:
     _library.tessel_log_pause(change)
 
 
-class paused:
-    def __enter__(self) -> None:
-        pause(1)
+def _pausing(change: int, ignored: int) -> Any:
+    kind = ctypes.PYFUNCTYPE(None, ctypes.c_int, *[ctypes.py_object] * ignored)
+    return partial(kind(("tessel_log_pause", _library)), change)
 
-    def __exit__(self, *_: object) -> None:
-        pause(-1)
+
+class paused:
+    """A signal's exception cannot leave it in force, for the reasons given at `hooks.unwatched`."""
+
+    _begin, __exit__ = property(_pausing(1, 1)), staticmethod(_pausing(-1, 3))
+
+    def __enter__(self) -> object:
+        return self._begin
 
 
 #: Add this to a thread's count. Above 0, the paths that it misses are no looks of the script's.

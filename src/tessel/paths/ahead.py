@@ -99,12 +99,12 @@ class Ahead:
         """`has_object` says that it is by Python's `open`."""
         if not is_untracked(path):
             self._held.opened[path] = has_object
-        if path in (earlier := self._held.earlier):
-            earlier[path] = min(earlier[path], self._link.next_ticket)
 
     def before_call(self) -> None:
         ticket, held = self._link.next_ticket, self._held
         around = self._cleanups.before_call(ticket, sys._getframe(1))
+        if held.earlier and loader.has_script:
+            held.take_over_earlier()
         if held.open or held.opened:
             held.before_call(ticket, around)
             self._last_call = ticket, self._cleanups.line_of(sys._getframe(1))
@@ -147,8 +147,10 @@ class Ahead:
         self._held.look(self._link.next_ticket, [])
         texts = {h: h.file for h in self._held.open.values() if type(h.file) is io.TextIOWrapper}
         spared = {handle.path for handle in self._held.open.values() if handle not in texts}
-        spared |= {path for path, end in self._held.earlier.items() if ticket < end}
         unwritten, unsure = dict[str, Unwritten](), set[str]()
+        for each in self._tidyings.copy():
+            if max((calls.start for calls in each.calls if ticket in calls), default=1) == 0:
+                unsure |= each.paths
         for handle in self._held.at(ticket):
             path, text = handle.at(ticket)
             if text:

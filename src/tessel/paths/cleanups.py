@@ -1,22 +1,53 @@
 """Which calls each `finally` block and `with` statement has been around.
 
 If one of those fails, its clean-up runs line by line too. The clean-up of any other block does not.
+
+The user's code says when it enters a block. In a library's, a call waits if its block is in a loop
+(see `usercode.catchers`), so it is enough to tell that function's frames apart.
 """
 
+import atexit
 import contextlib
 import inspect
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from types import CodeType, FrameType
 from typing import Any
 
 from tessel.cpython import blocks
-from tessel.cpython._calling import nearest, place_of
+from tessel.cpython._calling import code_of, nearest, place_of
 from tessel.cpython._stack import exit_at
 from tessel.cpython.blocks import Cleanup
+from tessel.usercode.gating import entries
+from tessel.usercode.gating.originals import has_hooks
 from tessel.values.modules import is_tessel_file
 
-_Block = tuple[int, frozenset[int]]  # The id of its code, and its lines.
 Around = list[tuple[FrameType, Cleanup]]
+
+
+@dataclass
+class _Visit:
+    """What is known of one frame."""
+
+    code: CodeType
+    #: By a block's lines: the tickets since it was entered.
+    calls: dict[frozenset[int], range] = field(default_factory=dict)
+    entered: int = 0  #: The next ticket as a generator last entered a block, or 0 if unknown.
+    is_hooked: bool = True
+
+    def start(self, lines: frozenset[int]) -> int:
+        return self.calls[lines].start if lines in self.calls else self.entered
+
+
+@dataclass
+class _Mark:
+    """Tells a frame with no hooks from a later one. It stands in for any trace function."""
+
+    trace: Any
+
+    def __call__(self, *event: Any) -> None:
+        if self.trace:
+            self.trace = self.trace(*event) or self.trace
 
 
 class Cleanups:
@@ -27,27 +58,30 @@ class Cleanups:
         self._running: dict[int, set[Cleanup]] = {}
         self._entries: dict[int, int | None] = {}
         self._codes: list[CodeType] = []
-        self._calls: dict[_Block, range] = {}  # The tickets since each block was last entered.
-        self._left: set[_Block] = set()  # Those whose clean-up has begun.
+        self._outer: dict[int, list[frozenset[int]]] = {}
+        self._visits: dict[int, _Visit] = {}  # By the frame's id. A reference would keep it alive.
         self._latest = 0
+        entries.listeners[:] = [self._before_block]
+        atexit.register(entries.listeners.clear)
 
     def before_call(self, ticket: int, start: FrameType) -> Around:
         """Return the clean-ups that a failure of this call would meet, in order."""
         around = [] if nearest(start, self._bare) is True else list(self._around(start))
         for frame, cleanup in around:
-            calls = self._calls.get(block := (id(frame.f_code), cleanup.lines))
-            goes_on = calls and calls.stop > self._latest and block not in self._left
-            self._calls[block] = range(calls.start if calls and goes_on else ticket, ticket + 1)
-            self._left.discard(block)
+            visit = self._visit_of(frame)
+            visit.calls[cleanup.lines] = range(visit.start(cleanup.lines) or ticket, ticket + 1)
         self._latest = ticket
         return around
 
     def calls_served(self, start: FrameType) -> list[range]:
-        """Return the calls after whose failure the script would still come to this frame."""
-        found, running = list[range](), set[_Block]()
+        """Return the calls after whose failure the script would still come to this frame.
+
+        Those of a library's generator start at 0, since nothing says when it entered its block.
+        """
+        found: list[range | None] = []
         frame: FrameType | None = start
         while frame:
-            code, line, back = frame.f_code, frame.f_lineno, frame.f_back
+            code, back = frame.f_code, frame.f_back
             if (own := self._running.get(place := place_of(frame))) is None:
                 is_own = is_tessel_file(code.co_filename)
                 own = self._running[place] = (
@@ -58,14 +92,11 @@ class Cleanups:
                 is_managed = back is not None and back.f_globals is vars(contextlib)
                 if is_managed and back and back.f_code.co_name == "__exit__" and not own:
                     break  # An exception would have passed this line.
-                if own and not is_managed and blocks.cleans_up_after_yield(code, line):
-                    found.append(range(self._latest + 1))
-            running.update((id(code), cleanup.lines) for cleanup in own)
+                for each in own & blocks.around_yields(code) if own and not is_managed else ():
+                    found.append(range(self._visit_of(frame).start(each.lines), self._latest + 1))
+            found += [self._visit_of(frame).calls.get(cleanup.lines) for cleanup in own]
             frame = back
-        for block in self._left - running:
-            self._calls.pop(block, None)
-        self._left = running
-        return found + [calls for block in running if (calls := self._calls.get(block))]
+        return [calls for calls in found if calls]
 
     def line_of(self, start: FrameType) -> int:
         """Return the place from which Tessel was entered."""
@@ -74,6 +105,33 @@ class Cleanups:
             place = place_of(frame)
             self._entries[place] = None if is_tessel_file(code.co_filename) else place
         return frame if isinstance(frame, int) else 0
+
+    def _before_block(self, frame: FrameType) -> None:
+        """Forget the blocks that this frame has left, or an earlier one at its address."""
+        code = code_of(frame)
+        if not (is_generator := code.co_flags & inspect.CO_GENERATOR) and not self._visits:
+            return
+        if (outer := self._outer.get(place := place_of(frame))) is None:
+            at = frame.f_lasti
+            inside = *blocks.cleanups_around(code, at), *blocks.running(code, at)
+            outer = self._outer[place] = [cleanup.lines for cleanup in inside]
+            self._codes.append(code)
+        old = self._visits.pop(id(frame), None)
+        if is_generator:
+            starts = {lines: old.start(lines) for lines in outer} if old else {}
+            calls = {lines: range(first, self._latest + 1) for lines, first in starts.items()}
+            self._visits[id(frame)] = _Visit(code, calls, self._latest + 1)
+        elif old and (calls := {e: old.calls[e] for e in outer if e in old.calls}):
+            self._visits[id(frame)] = _Visit(code, calls)
+
+    def _visit_of(self, frame: FrameType) -> _Visit:
+        visit, code = self._visits.get(id(frame)), code_of(frame)
+        if visit and visit.code is code and (visit.is_hooked or type(frame.f_trace) is _Mark):
+            return visit
+        visit = self._visits[id(frame)] = _Visit(code, is_hooked=has_hooks(code))
+        if not visit.is_hooked:
+            frame.f_trace = _Mark(frame.f_trace)
+        return visit
 
     def _around(self, start: FrameType) -> Iterator[tuple[FrameType, Cleanup]]:
         frame: Any = start

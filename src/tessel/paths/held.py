@@ -16,11 +16,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, NamedTuple
 
+from tessel.launch import embedded
 from tessel.paths import _buffers
 from tessel.paths.cleanups import Around, closed_first
 from tessel.paths.hooks import unwatched
-from tessel.paths.merge import each_open_path, open_paths
+from tessel.paths.merge import each_open_path
 from tessel.undo import Unwritten
+from tessel.values import origin
+from tessel.values.untracked import is_untracked
 
 _BINARY = io.BufferedWriter, io.BufferedRandom
 _LAYERS = {io.TextIOWrapper, *_BINARY, io.FileIO}
@@ -91,12 +94,16 @@ class Held:
         self._has_programs = has_programs
         self.open: dict[str, Handle] = {}
         self._closed: deque[Handle] = deque()
-        with unwatched:
-            #: Those that were open before the run, with the ticket at which each is opened anew.
-            self.earlier = dict.fromkeys(open_paths(to_write=True), sys.maxsize)
+        own = os.path.realpath(embedded.home() / "jobs") + "/"
+        #: Those that were open before the run.
+        self.earlier = {path for path in origin.open_files if not path.startswith(own)}
         #: Since the last call, with whether Python has an object for each.
         self.opened: dict[str, bool] = {}
         self.has_changed = False  #: Since then, the script may have renamed one, or handed it on.
+
+    def take_over_earlier(self) -> None:
+        self.opened |= {path: True for path in self.earlier if not is_untracked(path)}
+        self.earlier = set()
 
     def before_call(self, ticket: int, around: Around) -> None:
         managers = closed_first(around)

@@ -41,14 +41,22 @@ _handlers: dict[str, list[Handler]] = {}
 
 
 class _Unwatched(threading.local):
-    """Inside `with unwatched`, and on Tessel's own threads, nothing is reported."""
+    """Inside `with unwatched`, and on Tessel's own threads, nothing is reported.
 
-    __enter__, __exit__ = staticmethod(_audit.enter), staticmethod(_audit.leave)
+    Python runs a signal's handler as a Python function starts, and after a call of a compiled one.
+    Its exception there would leave the count up for good. So an attribute's look-up takes the count
+    up, and compiled code takes it down.
+    """
+
+    _begin, __exit__ = property(_audit.enter), staticmethod(_audit.leave)
     depth = property(_audit.depth_of)
 
     def __init__(self) -> None:
         if is_own_thread():
             _audit.enter()
+
+    def __enter__(self) -> object:
+        return self._begin
 
 
 _audit.tell_steps(ctypes.cast(observer.own_looks, ctypes.c_void_p).value or 0)
@@ -60,14 +68,11 @@ def _report(
 ) -> None:
     # The hook outlives this module's globals, at the interpreter's exit.
     if event in handlers and not unwatched.depth:
-        try:  # In Python 3.14, a signal's exception can come between `with` and its body.
-            _audit.enter()
+        with unwatched:
             known = commands.started_by(event, arguments) if event in SPAWNS else None
             for name, given in commands.events_of(known) if known else ((event, arguments),):
                 for handler in tuple(handlers.get(name, ())):
                     handler(given)
-        finally:
-            _audit.leave()
 
 
 def is_asked_by_tooling(depth: int) -> bool:

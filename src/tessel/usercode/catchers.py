@@ -16,6 +16,7 @@ from tessel.cpython._calling import nearest, place_of
 from tessel.cpython._stack import exit_at
 from tessel.cpython.blocks import Clause, With
 from tessel.usercode.gating import sources
+from tessel.usercode.gating.originals import has_hooks
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_tessel_file
 
@@ -26,6 +27,8 @@ _OF_STACK = contextlib.ExitStack.__exit__.__code__
 _DEEPEST_WRAPPING = 8
 #: Python itself catches these of properties and of the methods below, as in `hasattr` and `for`.
 _PYTHONS = Clause(frozenset({"AttributeError", "IndexError", "StopIteration"}), goes_on=True)
+#: It catches nothing, but a call has to wait there: see `paths.cleanups`.
+_UNSEEN_TURNS = Clause(frozenset(), goes_on=False, is_computed=True)
 _ASKED = "__next__", "__getitem__", "__getattr__", "__getattribute__", "__get__"
 
 
@@ -108,6 +111,9 @@ class Catchers:
             ]
             if is_users and (code.co_name in _ASKED or _is_property(code)):
                 self._guards[place].append(_PYTHONS)
+            is_unhooked = self._has_script() and not (is_passed or has_hooks(code))
+            if is_unhooked and blocks.cleans_up_each_turn(code, frame.f_lasti):
+                self._guards[place].append(_UNSEEN_TURNS)
             self._codes.append(code)
             if not self._guards[place]:
                 self._unguarded[place] = self._is_outermost(frame) or None

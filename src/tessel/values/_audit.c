@@ -67,7 +67,7 @@ static PyObject *tell_steps(PyObject *module, PyObject *address) {
 static PyMethodDef functions[] = {
     {"install", install, METH_O},
     {"want", want, METH_O},
-    {"enter", enter, METH_NOARGS},
+    {"enter", enter, METH_VARARGS},
     {"leave", leave, METH_VARARGS},
     {"depth_of", depth_of, METH_O},
     {"tell_steps", tell_steps, METH_O},

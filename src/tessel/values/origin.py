@@ -10,6 +10,13 @@ FORTRAN_UNBUFFERED = "GFORTRAN_UNBUFFERED_PRECONNECTED"
 #: Prefixes of the variables that count only as a process starts.
 _LOADERS = ("LD_", "GLIBC_TUNABLES", "MALLOC_")
 
+
+def _open_files() -> set[str]:
+    paths = {n: os.path.realpath(f"/proc/self/fd/{n}") for n in os.listdir("/proc/self/fd")}
+    return set(filter(os.path.isfile, paths.values())) - set(map(paths.get, "012"))
+
+
+open_files = _open_files()  #: But for the standard streams.
 environment = dict(os.environ)
 directory = os.getcwd()
 started_ns = time.time_ns() - 10**7  #: No later file is older, though files' times lag by a tick.

@@ -23,6 +23,7 @@ from tessel.usercode.gating import (
     _hooks,
     code_cache,
     empties,
+    entries,
     library_calls,
     looks,
     notices,
@@ -48,6 +49,7 @@ def put_hooks(tree: ast.AST, imported: Collection[str], module: ast.Module | Non
     places.hook_operands()
     rewrite(tree, imported, module)
     places.hook_calls()
+    entries.add_hooks(tree)
 
 
 def bind(code: CodeType) -> CodeType:
@@ -61,7 +63,7 @@ def _bound(constant: object) -> object:
     name = hook_name(constant)
     if name is None:
         return constant
-    homes = _hooks, notices, looks, empties, library_hooks
+    homes = _hooks, notices, looks, empties, entries, library_hooks
     return next(vars(home)[name] for home in homes if name in vars(home))
 
 
