@@ -29,10 +29,23 @@ failed call kept its changes, and each later turn of a loop added its row. Now t
 blocks are around each call, and a clean-up's changes stay only for the calls that its block was around. An append that stays is
 undone with the rest and made again, so it no longer keeps the rows before it. Any other change that stays keeps what it rests on, with the notice.
 
-A block's end is seen only when it changes a file or a call is made outside it. So if one turn's `finally` changes nothing and the
-next one's does, that change stays for both turns' calls. Nothing says so, which makes it an open bug, `later_turns_cleanup_stays`.
-A hook at each clean-up's start would fix it. `early_open_file_keeps_later_rows` is silent too: a file that was opened before the
-import is named only if the log has a change of it. Naming each that is still open for writing would do.
+At first a block's end was seen only when it changed a file or a call was made outside it. So if one turn's `finally` changed nothing and
+the next one's did, that change stayed for both turns' calls.
+
+| Option | Verdict |
+| --- | --- |
+| The clean-up waits for earlier calls | Learns that one has failed, but not in which turn it was made. |
+| Each call inside a block waits | `with TemporaryDirectory()` around each member would make an ensemble serial. |
+| Keep a reference to each frame | Its variables would outlive the function, and one frame has many turns. |
+| **A hook before each block of the user's** | Chosen. It also says when a generator entered its block. |
+
+A library's code has no hooks. There a call waits if its block lies in a loop, and an idle `f_trace` tells a frame from the next at its
+address. A library's *generator* is not on the stack at the call, so what its clean-up changes stays, and the notice names it.
+
+Files that are open at `import tessel` are taken over at the first call, and then follow the same rules as any other.
+
+On Python 3.14 a `with` keeps its `__exit__` unbound, so no file was known to be closed first, and each was only named. Four old cases showed that
+as soon as they ran there.
 
 ## A second link
 

@@ -153,8 +153,9 @@ def closed_first(around: Around) -> list[Any]:
     """Return the compiled managers, such as files, that a failure leaves before any code runs."""
     managers = []
     for frame, cleanup in around:
-        leave = exit_at(frame, cleanup.depth) if cleanup.depth else None
-        if not inspect.isbuiltin(leave):
+        leave: Any = exit_at(frame, cleanup.depth) if cleanup.depth else None
+        is_unbound = inspect.ismethoddescriptor(getattr(leave, "__func__", None))  # From 3.14.
+        if not (is_unbound or inspect.isbuiltin(leave)):
             break
         managers.append(leave.__self__)
     return managers
