@@ -13,6 +13,7 @@ from tessel.objects.sharing.aliases import Aliases
 from tessel.script.ambient.follower import Follower
 from tessel.script.failures import Failures
 from tessel.script.replays import Batch, Replays
+from tessel.values import gaps
 
 
 class Doubts:
@@ -57,7 +58,7 @@ class Doubts:
         if not self._lock._is_owned() and self._lock.acquire(blocking=False):
             try:
                 self._ambient.before_print()
-                self._aliases.before_print()
+                gaps.raise_for_reads()
             finally:
                 self._lock.release()
 

@@ -218,6 +218,17 @@ def load(
     return group, objects
 
 
+def index_of(data: Buffer) -> tuple[list[int], dict[int, list[int]]]:
+    """Return the numbers of a group's members, and of the arrays with which each shares a block."""
+    if data[0] not in _TREE_FORMS:
+        return [], {}
+    _, numbers, table, _, _ = marshal.loads(memoryview(data)[1:])
+    blocks: dict[int, list[int]] = {}
+    for number, index, _ in table:
+        blocks.setdefault(index, []).append(number)
+    return numbers, {number: each for each in blocks.values() if len(each) > 1 for number in each}
+
+
 def is_bare(group: Sequence[Any]) -> bool:
     """Return whether a group is one array, with no objects in it."""
     return len(group) == 1 and type(group[0]) is np.ndarray and not group[0].dtype.hasobject

@@ -21,6 +21,8 @@ View = Window | tuple[()] | None
 #: the first tag there; then a `View`, or for a change where the log is that may have made it, or
 #: 0 if the call did.
 Run = tuple[int, int, int, int, int, Any]
+#: The `parameter` of a review whose shares are values of a table, and not views of it.
+OF_A_TABLE = "a defaultdict"
 
 
 class Review(NamedTuple):

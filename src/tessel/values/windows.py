@@ -23,7 +23,7 @@ def phantom(extent: Extent) -> np.ndarray:
     """Return an array that only says where memory lies. It must never be read."""
     start, shape, strides, dtype = extent
     interface: dict[str, Any] = {"version": 3, "shape": shape, "strides": strides}
-    interface |= {"data": (_ORIGIN + start, True), "typestr": dtype}
+    interface |= {"data": (_ORIGIN + start, True), "typestr": f"|V{np.dtype(dtype).itemsize}"}
     return np.asarray(types.SimpleNamespace(__array_interface__=interface))
 
 
@@ -32,33 +32,28 @@ def may_overlap(first: np.ndarray, second: np.ndarray) -> bool:
 
 
 def window_of(view: Any, array: Any) -> View:
-    """Return () unless `view` is a plain view that lies inside a plain array."""
-    if not (_is_plain(view) and _is_plain(array)):
+    """Say where `view` lies from the array's start. It may reach past either end."""
+    if (view := _plain(view)) is None or (array := _plain(array)) is None:
         return ()
     offset = view.ctypes.data - array.ctypes.data
-    window = array.shape, array.strides, offset, view.shape, view.strides, view.dtype.str
-    return () if through(array, window) is None else window
+    return array.shape, array.strides, offset, view.shape, view.strides, view.dtype.str
 
 
-def through(array: Any, window: Window, *, writeable: bool = True) -> np.ndarray | None:
+def through(array: Any, window: Window) -> np.ndarray | None:
     """Return the view of an array at a window that was taken from a copy of it, if there is one."""
     outer_shape, outer_strides, offset, shape, strides, dtype = window
-    if not _is_plain(array) or array.shape != outer_shape:
+    if (array := _plain(array)) is None or array.shape != outer_shape:
         return None
-    if array.flags.forc and array.strides == outer_strides:
+    if array.flags.forc and array.strides == outer_strides and not array.dtype.hasobject:
         try:
-            view = np.ndarray(shape, dtype, array.ravel("K").view(np.uint8), offset, strides)
+            return np.ndarray(shape, dtype, array.ravel("K").view(np.uint8), offset, strides)
         except (TypeError, ValueError):
             return None
-    elif dtype == array.dtype.str and (found := _by_index(window)) is not None:
+    if np.dtype(dtype).itemsize == array.itemsize and (found := _by_index(window)) is not None:
         first, steps = found
         corner = array[(*(slice(at, at + 1) for at in first), ...)]
-        view = as_strided(corner, shape, [_dot(step, array.strides) for step in steps])
-    else:
-        return None
-    if not writeable:
-        view.flags.writeable = False
-    return view
+        return as_strided(corner, shape, [_dot(step, array.strides) for step in steps])
+    return None
 
 
 def within(outer: Window, inner: Window) -> View:
@@ -104,7 +99,9 @@ def _dot(index: Numbers, strides: Numbers) -> int:
     return sum(map(operator.mul, index, strides))
 
 
-def _is_plain(array: Any) -> bool:
-    if type(array) is not np.ndarray:
-        return False
-    return array.dtype.kind in "biufcmM" and not array.dtype.metadata and array.size > 0
+def _plain(array: Any) -> Any:
+    """Return an array without its subclass, or None if no window can describe it."""
+    if not issubclass(type(array), np.ndarray):
+        return None
+    plain = array if type(array) is np.ndarray else np.ndarray.view(array, np.ndarray)
+    return plain if plain.dtype.kind in "biufcmMSUVO" and plain.nbytes else None

@@ -9,7 +9,7 @@ from tessel.values import _defaults, defaults, recorder, residue
 from tessel.values.defaults import Given, Place, Use
 from tessel.values.members import identities, mutable_objects
 from tessel.values.nodes import ATOMS
-from tessel.values.report import Review, Run, TaskReport, read_report
+from tessel.values.report import OF_A_TABLE, Review, Run, TaskReport, read_report
 from tessel.values.uses import Uses
 from tessel.worker.arguments import Arguments
 from tessel.worker.storage import Inputs
@@ -151,7 +151,7 @@ class Defaults:
         held = ((use.place, to) for use in uses for _, places in use.added for to in places)
         shares: list[Run] = [(*place, 1, *to, ()) for place, to in held]
         if shares:
-            report.reviews.append(Review([], [], shares, [], "a defaultdict"))
+            report.reviews.append(Review([], [], shares, [], OF_A_TABLE))
             self._versions.marked.update(ticket + run[3] for run in shares)
             self._versions.unstored.difference_update(ticket + run[3] for run in shares)
 

@@ -148,6 +148,10 @@ class Objects:
 
         Ordinary arrays are filled first, behind their traps, so that other threads wait for that.
         """
+        for cell, data in versions:
+            if cell.members:
+                self.aliases.release_sources(cell.version, data)
+        versions = [(cell, data) for cell, data in versions if cell.members]
         plain = (pair for pair in versions if pair[0].is_plain)
         filled = {cell for cell, _ in itertools.takewhile(lambda pair: _fill(*pair), plain)}
         for cell, data in versions:

@@ -14,8 +14,6 @@ import contextlib
 import functools
 import gc
 import math
-import mmap
-import operator
 import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
@@ -26,7 +24,6 @@ import numpy as np
 from tessel.client.future import Future
 from tessel.client.link import Link
 from tessel.cpython import native
-from tessel.cpython.instances import own_dict
 from tessel.objects.containers import is_users_class
 from tessel.objects.renaming import pointers
 from tessel.objects.renaming.objects import Objects
@@ -43,8 +40,9 @@ from tessel.objects.sharing.copies import (
     Copies,
 )
 from tessel.objects.sharing.defaults import Defaults
+from tessel.objects.sharing.healing import Healing, are_one
 from tessel.objects.sharing.kept import TICK, Keeper, Kept
-from tessel.objects.sharing.originals import Form
+from tessel.objects.sharing.originals import Cause, Fault
 from tessel.objects.sharing.suspects import NO_GROUPS, Groups, Suspects
 from tessel.script.printing.output import Output
 from tessel.usercode.sites import Sites, has_finalizer
@@ -55,8 +53,7 @@ from tessel.values.encoder import Encoder
 from tessel.values.errors import TaskMisuse
 from tessel.values.members import WITHOUT_IDENTITY, decoded_identities, numbered
 from tessel.values.outlines import Allowance
-from tessel.values.report import Review, View
-from tessel.values.windows import through
+from tessel.values.report import Review
 
 #: The share of the script's time for sweeps that clear suspects: of a few, and of many.
 _SHARE_FOR_FEW, _SHARE_FOR_MANY, _FEW = 0.02, 0.1, 256
@@ -93,22 +90,6 @@ def _carried(encoder: Encoder) -> Iterable[tuple[int, Any]]:
     return objects.items()
 
 
-def _in_common_memory(form: Form, copy: np.ndarray) -> np.ndarray:
-    """Only the pages that views lie in take room."""
-    assert form.view
-    original, (outer_shape, outer_strides, offset, shape, strides, _) = form.original, form.view
-    first = next(each for each in original.views.values() if each.view)
-    if min(outer_strides, default=0) <= 0 or form.layout != first.layout:
-        return copy
-    memory = original.memory() if original.memory else None
-    if memory is None:
-        size = sum(map(operator.mul, outer_shape, outer_strides))
-        original.memory = weakref.ref(memory := mmap.mmap(-1, size, mmap.MAP_PRIVATE))
-    view = np.ndarray(shape, copy.dtype, memory, offset, strides)
-    view[...], view.flags.writeable = copy, copy.flags.writeable
-    return view
-
-
 class Aliases:
     def __init__(
         self, link: Link, sites: Sites, objects: Objects, output: Output, lock: Any
@@ -133,9 +114,9 @@ class Aliases:
         self._heals = False
         #: The last call that read an object whose end the script could notice, until it is let go.
         self.mortal_ticket = 0
-        #: The script's objects of which it has a second copy too.
-        self._doubled: set[Kept] = set()
-        self._for_prints = Allowance(_SHARE_FOR_MANY)
+        #: Objects that a sync has left apart, though line by line they are one.
+        self._doubled: list[tuple[Kept, Kept, Fault]] = []
+        self._releasing: set[int] = set()  # The versions whose sources are being released.
         self.tellers: list[int] = []  #: Tickets of calls that could tell twins apart, if given any.
         link.on_dropped.append(self._note_dropped)
         objects.aliases = self
@@ -157,16 +138,6 @@ class Aliases:
 
     def has_copies(self, version: int) -> bool:
         return self._copies.has_shared and self._copies.has_copies(version)
-
-    def before_print(self) -> None:
-        """Raise if the script has changed one of two copies that it has, or has read a gap."""
-        gaps.raise_for_reads()
-        if self._doubled and self._for_prints.is_left() and self._time % 1 < 0.5:
-            began = time.perf_counter()
-            untrapped = self._doubled - self._keeper.trapped
-            self._doubled.difference_update(self._keeper.inspect([untrapped], self._now()))
-            self._for_prints.spend(began)
-            self.after_sync()
 
     #: Told of each synced version that calls have had to do with, and its objects by tag.
     on_sync: Callable[[int, dict[int, Any]], None] = staticmethod(lambda version, tagged: None)
@@ -278,10 +249,10 @@ class Aliases:
         if not self.is_involved(version, data):
             return [*into] if is_filled else codec.decode(data, into)
         keeper = self._keeper
-        if version < self._link.next_ticket:  # A `put` is above.
-            self._last_synced = max(self._last_synced, version)
-        healed: list[int] = []
-        stand_ins = self._stand_ins(version, data, into, healed)
+        if not into:
+            self.release_sources(version, data)
+        healing = self._healing(version, data)
+        stand_ins, healed = healing.stand_ins(into), healing.healed
         for tag, value in self.defaults.values_in(version).items():
             stand_ins[tag] = functools.partial(lambda own, copy: own, value)
             healed.append(tag)
@@ -293,14 +264,6 @@ class Aliases:
         now = self._now()
         if keeper.by_id:
             self._look_around(now)
-        rivals: set[int] = set()
-        if self._heals:
-            with self._copies.lock:
-                rivals = self._copies.rivals(version, healed)
-            for kept in filter(None, map(keeper.by_token.get, rivals)):
-                self._suspects.synced[kept] = now
-                if kept not in keeper.trapped:  # `releasing` sees to those.
-                    keeper.inspect([[kept]], now)
         # A bare array's stand-in may be trapped, and so not look like one.
         tagged = {codec.WHOLE: group[0]} if codec.WHOLE in healed else None
         tagged = tagged or decoded_identities(group, objects)
@@ -310,11 +273,15 @@ class Aliases:
             self.mortal_ticket = self.mortal_ticket or 1
         for tag in tokens.keys() - healed:
             self._suspects.synced[keeper.by_token[tokens[tag]]] = now
-        if doubled := list(filter(None, map(keeper.by_token.get, rivals))):
-            self._doubled.update(doubled, map(keeper.by_token.__getitem__, tokens.values()))
-            self._output.watch_prints()
         with self._copies.lock:
+            rivals = list(healing.rivals())
             self._copies.expect_sync(version, tokens)
+        for tag, others, first, why in rivals:
+            others.add(0 if first is None else tokens.get(first, 0))
+            if why and (own := keeper.by_token.get(tokens.get(tag, 0))):
+                found = filter(None, map(keeper.by_token.get, others))
+                apart = (each for each in found if not are_one(own.instance, each.instance))
+                self._doubled += ((own, each, why) for each in apart)
         self._log((SYNC, now, version, tokens, healed))
         return group
 
@@ -342,6 +309,8 @@ class Aliases:
         if self._copies.has_shared:
             self._advance()
             self._raise_fault()
+        if self._doubled:
+            self._refuse_doubled()
 
     def check(self) -> None:
         """Raise if a stale copy has been used. Every task must have settled."""
@@ -351,6 +320,7 @@ class Aliases:
             self._keeper.sample(kept, now)
         self._advance()
         self._raise_fault()
+        self._refuse_doubled()
 
     def sweep(self, time: float = 0, unlogged: float = math.inf) -> None:
         """`unlogged` is the ticket of a call that has been lent objects and is not in the log."""
@@ -470,61 +440,63 @@ class Aliases:
             for kept in gone if synced else ():
                 synced.pop(kept, None)
 
-    def _stand_ins(
-        self, version: int, data: codec.Buffer, into: Sequence[Any], used: list[int]
-    ) -> codec.StandIns:
-        """Return ways to the script's own objects. `used` gets the tags of those that work."""
+    def release_sources(self, version: int, data: codec.Buffer) -> None:
+        """Bring up to date the written objects of which a version that is synced holds copies."""
+        if not self.is_involved(version, data):
+            return
+        if version < self._link.next_ticket:  # A `put` is above.
+            self._last_synced = max(self._last_synced, version)
         if not (self._heals or codec.is_shared(data)):
-            return {}
+            return
+        copies, keeper = self._copies, self._keeper
         # What is healed shows in later calls, so it must not depend on when reports arrive.
         self._catch_up(self._last_synced)
-        with self._copies.lock:
-            self._heals |= self._copies.has_copies(version)
-            sources = set() if into else self._copies.sources(version, self._last_synced)
-        # A written object is the script's own too, once it is up to date.
-        if sources := sources & self._written:
+        with copies.lock:
+            self._heals |= copies.has_copies(version)
+            is_behind = not copies.named_originals(version) <= keeper.by_token.keys()
+        if is_behind:
+            self._catch_up(min(int(keeper.last_parting), self._link.next_ticket - 1))
+        with copies.lock:
+            if not (self._objects.held and copies.sources(version)):
+                return
+        self._catch_up(keeper.last_writer)
+        with copies.lock:
+            sources = copies.sources(version) - self._releasing
+        self._releasing.add(version)
+        try:
             for instance in self._objects.written_as(sources):
                 self._objects.release(instance)
-        with self._copies.lock:
-            heirs = list(self._copies.heirs(version))
-        found: codec.StandIns = {}
-        for tag, token, window in heirs:
-            if (kept := self._keeper.by_token.get(token)) is not None and tag not in found:
-                found[tag] = functools.partial(self._stand_in, kept, window, used, tag)
-        return found | self._common_memory(version, found.keys())
+        finally:
+            self._releasing.discard(version)
 
-    def _common_memory(self, version: int, healed: Set[int]) -> codec.StandIns:
-        """Return ways to have overlapping views meet, though the script lacks their array."""
+    def _healing(self, version: int, data: codec.Buffer) -> Healing:
+        keeper = self._keeper
         with self._copies.lock:
-            views = [each for each in self._copies.views(version) if each[0] not in healed]
-        if not views:
-            return {}
-        sites = self._sites.by_number
-        tasks = {sites[copy.cause.site].name for _, copy, _ in views}
-        calls = (last for site, last in [*self._last_calls.items()] if sites[site].name in tasks)
-        self._catch_up(last := max(self._last_synced, *calls))
-        with self._copies.lock:
-            return {
-                tag: functools.partial(_in_common_memory, form)
-                for tag, _, form in views
-                if form.original.memory or form.meets_another_view(last)
-            }
+            places = self._copies.places(version) if self._heals else {}
+            healing = Healing(keeper, self._objects, places, data)
+            sharers = healing.in_arenas()
+        # The sync writes over those, and so could undo a change.
+        if found := set(filter(None, map(keeper.by_token.get, sharers))) - keeper.trapped:
+            keeper.inspect([found], now := self._now())
+            self._suspects.synced |= {kept: now for kept in found if kept.instance is not None}
+        return healing
 
-    def _stand_in(self, kept: Kept, window: View, used: list[int], tag: int, copy: Any) -> Any:
-        own = kept.instance
-        if window == ():  # If this is a dict, it has the object's attributes.
-            own = own_dict(own) if type(copy) is dict and not hooks.is_pending(own) else None
-            kept.has_lent_its_dict |= own is not None
-        elif window:
-            look = functools.partial(through, window=window, writeable=copy.flags.writeable)
-            is_trapped = type(own) in native.real_types
-            own = self._objects.peek(own, None, look) if is_trapped else look(own)
-        if own is None:
-            return copy
-        used.append(tag)
-        if has_finalizer[type(copy)]:
-            native.skip_finalizer(copy)
-        return own
+    def _refuse_doubled(self) -> None:
+        if self._releasing or not self._doubled:
+            return
+        gc.collect()
+        with self._objects.lock:
+            self._objects.sweep()
+            self.sweep()
+        self._doubled = [
+            each for each in self._doubled if all(kept.instance is not None for kept in each[:2])
+        ]
+        for _, _, causes in self._doubled:
+            raise self._error(
+                causes,
+                "the script now has both. Line by line they are one, but here they are copies."
+                " Have the task return or store a copy (`x.copy()`)",
+            )
 
     def _tells_twins_apart(self, site: int) -> bool:
         code = getattr(self._sites.by_number[site].function, "__code__", None)
@@ -535,7 +507,6 @@ class Aliases:
         confusion, causes = self._copies.confusion, self._copies.fault
         if not (causes := causes or (confusion[1] if confusion else ())):
             return
-        sites = [self._sites.by_number[cause.site] for cause in causes]
         if self._copies.fault or not confusion:
             trouble = (
                 "one of the two was changed while the other was still in use. Line by line the"
@@ -543,15 +514,20 @@ class Aliases:
                 " store a copy (`x.copy()`)"
             )
         else:
-            sites.append(self._sites.by_number[confusion[0]])
+            causes += (Cause(confusion[0], ""),)
+            name = self._sites.by_number[confusion[0]].name
             trouble = (
-                f"{sites[-1].name} gets both and tests for identity. Line by line they are one"
+                f"{name} gets both and tests for identity. Line by line they are one"
                 " object, but here they are copies. Call tessel.sync on its arguments first"
             )
+        raise self._error(causes, trouble)
+
+    def _error(self, causes: Fault, trouble: str) -> TaskMisuse:
+        sites = [self._sites.by_number[cause.site] for cause in causes]
         error = TaskMisuse(
             f"{sites[0].name} returned or stored an object that {causes[0].parameter} also holds,"
             f" and {trouble}"
         )
         for site in dict.fromkeys(sites):
             error.add_note(site.note())
-        raise error
+        return error

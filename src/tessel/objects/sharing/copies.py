@@ -21,11 +21,12 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from tessel.objects.sharing.arenas import Arena
 from tessel.objects.sharing.originals import Cause, Copy, Fault, Form, Holder, Original, Place
 from tessel.values import arrays
 from tessel.values.codec import WHOLE
 from tessel.values.nodes import MARSHAL_VERSION
-from tessel.values.report import Review, Run, View
+from tessel.values.report import OF_A_TABLE, Review, Run, Window
 from tessel.values.windows import Extent, may_overlap, phantom
 
 #: Events. Each is a tuple of one of these, its time, and the other arguments of its method below.
@@ -118,28 +119,23 @@ class Copies:
                         self.sound_until = min(self.sound_until, _acts_at(event))
         return float("inf")
 
-    def heirs(self, version: int) -> Iterator[tuple[int, int, View]]:
-        """Yield a tag, and the token of that very object or of one that it is this view of."""
-        for tag, place in self._places(version).items():
-            for _, form in _current(place):
-                if form.view != ():
-                    yield from ((tag, heir, None) for heir in form.heirs)
-                if form.view is not None:
-                    yield from ((tag, heir, form.view) for heir in form.original.whole.heirs)
+    def places(self, version: int) -> dict[int, Place]:
+        """Return, by tag, what the objects of a version are copies of."""
+        found = ((tag, _current(place)) for tag, place in self._places(version).items())
+        return {tag: place for tag, place in found if place}
 
-    def views(self, version: int) -> list[tuple[int, Copy, Form]]:
-        """Return those that are sound, and lie at a known place in one array, with their tags."""
-        places = ((tag, _current(place)) for tag, place in self._places(version).items())
-        found = ((tag, *place[0]) for tag, place in places if len(place) == 1)
-        return [(tag, copy, form) for tag, copy, form in found if form.view and not form.changer]
+    def named_originals(self, version: int) -> set[int]:
+        """Return their tokens, as of where the log is."""
+        return {token for one in self._originals(version) for token in one.whole.named}
 
-    def sources(self, version: int, last: int) -> set[int]:
-        """Return the versions, made up to ticket `last`, that this one's copies came from."""
-        originals = {form.original for place in self._places(version).values() for _, form in place}
-        holders = [one.whole.holders.get(one.home) for one in originals if not one.whole.named]
-        return {holder.version for holder in holders if holder and holder.ticket <= last} - {
-            version
-        }
+    def sources(self, version: int) -> set[int]:
+        """Return the others that may hold the script's own objects, of which this has copies."""
+        lacking = [one for one in self._originals(version) if not one.whole.named]
+        holders = (form.holders.get(copy) for one in lacking for copy, form in one.scripts)
+        return {holder.version for holder in holders if holder} - {version}
+
+    def _originals(self, version: int) -> set[Original]:
+        return {form.original for place in self.places(version).values() for _, form in place}
 
     def has_rivals(self, token: int) -> bool:
         """Say whether there is another copy of an object of the script's, or of its memory."""
@@ -148,13 +144,6 @@ class Copies:
             for _, form in self.in_script.get(token, ())
             for other in form.original.overlapping(form)
         )
-
-    def rivals(self, version: int, healed: list[int]) -> set[int]:
-        """Return the tokens of the script's objects of which a sync leaves it a second copy."""
-        places = self._places(version)
-        forms = [form for tag in places.keys() - healed for _, form in places[tag]]
-        others = [other for form in forms for other in form.original.overlapping(form)]
-        return {token for other in others for token in (*other.heirs, *other.named)}
 
     def twins(self, versions: list[int], tokens: Tokens) -> Fault:
         """Return the calls behind two copies of one object among these, if there are any."""
@@ -232,6 +221,9 @@ class Copies:
         for version, key, place, to, tag, view in objects(review.shares):
             for source, form in place or self._originate(ticket, version, key, cause):
                 copy = made.setdefault((source, to), Copy(cause))
+                form.original.is_table |= cause.parameter == OF_A_TABLE
+                # Of two written arguments that have one object, either may have it as a member.
+                copy.may_be_scripts = source.may_be_scripts and version > ticket
                 self._enter(ticket, to, tag, copy, form.seen_through(view))
         for where, first_tag in review.aside:
             if holder := self._holders.get(ticket + where):
@@ -280,6 +272,7 @@ class Copies:
                     self.in_script.setdefault(tokens[tag], []).append((copy, form))
                     form.named[tokens[tag]] = copy
                     form.name_heir(tokens[tag])
+                    copy.may_be_scripts = True
 
     def _script_changed(self, since: float, token: int) -> None:
         self._change(self.in_script.get(token, []), since)
@@ -308,23 +301,33 @@ class Copies:
                     return form.blame(copy, other)
         return ()
 
-    def _merged(self, time: float, view: int, base: int) -> None:
+    def _merged(self, time: float, view: int, base: int, window: Window) -> None:
+        """`window` says where the base lies from the view."""
         for copy, form in _current(self.in_script.pop(view, [])):
             form.named.pop(view, None)
-            unknown = form.seen_through(())
-            unknown.named[base] = copy
-            self.in_script.setdefault(base, []).append((copy, unknown))
+            if form.view is None:
+                extent = 0, window[0], window[1], window[5]
+                form.original.move_to(Arena([extent]), extent)
+            form.original.base = wider = form.seen_through(window)
+            wider.named[base] = copy
+            wider.name_heir(base)
+            self.in_script.setdefault(base, []).append((copy, wider))
 
     def _adjoined(self, time: float, extents: dict[int, Extent]) -> None:
         """These views of one array are going, and after that nothing would tell that they meet."""
         places = [_current(self.in_script.get(token, [])) for token in extents]
-        shared = [(place, phantom(e)) for place, e in zip(places, extents.values()) if place]  # noqa: B905
-        for part in arrays.overlapping([memory for _, memory in shared]):
-            for (near, ours), (far, theirs) in itertools.permutations(
+        shared = [(place, phantom(e), e) for place, e in zip(places, extents.values()) if place]  # noqa: B905
+        for part in arrays.overlapping([memory for _, memory, _ in shared]):
+            for (near, ours, _), (far, theirs, _) in itertools.permutations(
                 map(shared.__getitem__, part), 2
             ):
                 for _, form in near if may_overlap(ours, theirs) else ():
                     form.original.neighbours += tuple(other.original for _, other in far)
+            arena = Arena([shared[at][2] for at in part])
+            for place, _, extent in map(shared.__getitem__, part):
+                for _, form in place:
+                    if form.view is None:
+                        form.original.move_to(arena, extent)
 
     def _overwritten(self, time: float, version: int) -> None:
         """No worker looks at what a task does to a version that is one array."""

@@ -65,6 +65,8 @@ class Keeper:
         self._objects, self._log = objects, log
         self.trapped: set[Kept] = set()  #: Arrays that tasks may be writing by another name.
         self.last_writer = 0  #: The ticket of the last call that wrote anything.
+        #: A time by which the log has said what became of each object that is no longer kept.
+        self.last_parting = 0.0
         self._tokens = itertools.count(1)
 
     def lend(self, instance: object, time: float, checksum: int | None = None) -> Kept:
@@ -149,7 +151,9 @@ class Keeper:
         for view in reversed(views):
             if view.outline is not None:
                 self.sample(view, kept.sampled)
-                self._log((MERGE, kept.sampled, view.token, kept.token))
+                (start, *inner, _), (at, *outer) = _extent(view.instance), _extent(kept.instance)
+                window = *inner, at - start, *outer
+                self._log((MERGE, kept.sampled, view.token, kept.token, window))
             self._remove(view)
 
     def hand_over(self, kept: Kept, ticket: float, *, is_changed: bool) -> None:
@@ -157,6 +161,7 @@ class Keeper:
         if is_changed:
             self._log((CHANGE, ticket, kept.token))
         self._log((GONE, ticket, kept.token))
+        self.last_parting = ticket
         self._remove(kept)
 
     @contextlib.contextmanager
@@ -262,6 +267,7 @@ class Keeper:
             self.sample(member, time)
         if len(lent) > 1:
             self._log((ADJOIN, time, {member.token: _extent(member.instance) for member in lent}))
+            self.last_parting = time
         for member in lent:
             self._log((GONE, time, member.token))
         for member in reversed(family):

@@ -6,12 +6,12 @@ it stale in every other copy.
 """
 
 import itertools
-import mmap
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Iterator, Set
 from typing import NamedTuple
 
+from tessel.objects.sharing.arenas import Arena
 from tessel.values.report import View
-from tessel.values.windows import may_overlap, phantom, within
+from tessel.values.windows import Extent, may_overlap, phantom, within
 
 
 class Cause(NamedTuple):
@@ -27,15 +27,45 @@ Fault = tuple[Cause, ...]  #: The calls behind a stale copy.
 class Original:
     """One object, or array's memory, of the line-by-line run."""
 
-    __slots__ = ("cause", "home", "memory", "neighbours", "views", "whole")
+    __slots__ = (
+        *("cause", "home", "is_table", "neighbours", "scripts", "site", "views", "whole"),
+        "base",
+    )
 
     def __init__(self, cause: Cause) -> None:
         self.cause, self.whole = cause, Form(self, None)
         self.home = Copy(cause)  #: The one that the first copy was made from.
-        #: Returns the memory in which the script has views of it, if it has lost the array.
-        self.memory: Callable[[], mmap.mmap | None] | None = None
+        self.home.may_be_scripts = True
+        self.scripts: set[tuple[Copy, Form]] = set()  #: Such copies, while versions hold them.
+        self.site: tuple[Arena, Extent] | None = None  #: Where it goes, if the script lacks it.
+        self.base: Form | None = None  #: An array that it lies in, and that a task has written.
+        self.is_table = False  #: Its unknown views are values that look-ups have added.
         self.views: dict[View, Form] = {}
         self.neighbours: tuple[Original, ...] = ()  #: Other views of the script's that overlap it.
+
+    def add_view(self, view: View) -> "Form":
+        if view:
+            whole = 0, view[0], view[1], view[5]
+            self.site = self.site or (Arena([whole]), whole)
+            if (extent := self.extent_of(view)) is not None:
+                self.site[0].include(extent)
+        form = self.views[view] = Form(self, view)
+        return form
+
+    def move_to(self, arena: Arena, extent: Extent) -> None:
+        if not (self.site and self.site[0].is_in_use):
+            self.site = arena, extent
+
+    def extent_of(self, view: View) -> Extent | None:
+        """Return where it or a view of it lies in its arena, if that is known."""
+        if self.site is None or view == ():
+            return None
+        whole = self.site[1]
+        if not view:
+            return whole
+        if view[:2] != whole[1:3]:
+            view = within((*whole[1:3], 0, *whole[1:3], view[5]), view)
+        return (whole[0] + view[2], *view[3:]) if view else None
 
     def overlapping(self, form: "Form") -> Iterator["Form"]:
         yield self.whole
@@ -51,14 +81,14 @@ class Original:
 class Copy:
     """One copy of an original's memory. The views that lie in it see each other's changes."""
 
-    __slots__ = ("cause",)
+    __slots__ = ("cause", "may_be_scripts")
 
     def __init__(self, cause: Cause) -> None:
         self.cause = cause
+        self.may_be_scripts = False  #: A sync may write it into an object that the script has.
 
 
 _MAX_HEIRS = 8
-_MAX_COMPARED = 16  # Or the rows of one array would take quadratic time.
 _NO_COPIES: Set[Copy] = frozenset()
 
 
@@ -78,6 +108,8 @@ class Holder:
     def add(self, tag: int, copy: Copy, form: "Form") -> None:
         self.places.setdefault(tag, []).append((copy, form))
         form.holders[copy] = self
+        if copy.may_be_scripts:
+            form.original.scripts.add((copy, form))
         if form.is_stale(copy):
             self.fault = form.blame(copy, form.changer)
 
@@ -85,6 +117,7 @@ class Holder:
         for copy, form in itertools.chain.from_iterable(self.places.values()):
             if form.holders.get(copy) is self:  # It may have moved on.
                 del form.holders[copy]
+                form.original.scripts.discard((copy, form))
             if copy not in self.aside:
                 form.note_end(copy, self.used)
         self.places, self.fault, self.aside = {}, (), _NO_COPIES
@@ -128,19 +161,12 @@ class Form:
             return True
         return may_overlap(self.memory, other.memory)
 
-    def meets_another_view(self, last: int) -> bool:
-        """Say whether one that overlaps it is in a version made up to this ticket."""
-        others = (each for each in self.original.views.values() if each is not self and each.view)
-        held = (each for each in others if any(h.ticket <= last for h in each.holders.values()))
-        return any(map(self.may_overlap, itertools.islice(held, _MAX_COMPARED)))
-
     def seen_through(self, view: View) -> "Form":
         if view is None:
             return self
         if self.view is not None:
             view = within(self.view, view) if self.view and view else ()
-        views = self.original.views
-        return views.get(view) or views.setdefault(view, Form(self.original, view))
+        return self.original.views.get(view) or self.original.add_view(view)
 
     def is_stale(self, copy: Copy) -> bool:
         return self.changer not in (None, copy)
