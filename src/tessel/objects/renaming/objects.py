@@ -150,7 +150,7 @@ class Objects:
         """
         for cell, data in versions:
             if cell.members:
-                self.aliases.release_sources(cell.version, data)
+                self.aliases.release_sources(cell.version, data, list(map(_receiver, cell.members)))
         versions = [(cell, data) for cell, data in versions if cell.members]
         plain = (pair for pair in versions if pair[0].is_plain)
         filled = {cell for cell, _ in itertools.takewhile(lambda pair: _fill(*pair), plain)}

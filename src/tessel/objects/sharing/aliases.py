@@ -250,7 +250,7 @@ class Aliases:
             return [*into] if is_filled else codec.decode(data, into)
         keeper = self._keeper
         if not into:
-            self.release_sources(version, data)
+            self.release_sources(version, data, into)
         healing = self._healing(version, data)
         stand_ins, healed = healing.stand_ins(into), healing.healed
         for tag, value in self.defaults.values_in(version).items():
@@ -440,7 +440,7 @@ class Aliases:
             for kept in gone if synced else ():
                 synced.pop(kept, None)
 
-    def release_sources(self, version: int, data: codec.Buffer) -> None:
+    def release_sources(self, version: int, data: codec.Buffer, into: Sequence[Any]) -> None:
         """Bring up to date the written objects of which a version that is synced holds copies."""
         if not self.is_involved(version, data):
             return
@@ -459,9 +459,11 @@ class Aliases:
         with copies.lock:
             if not (self._objects.held and copies.sources(version)):
                 return
+        members = zip(codec.index_of(data)[0] if into else (), into, strict=False)
+        own = {tag for tag, target in members if target is not None}
         self._catch_up(keeper.last_writer)
         with copies.lock:
-            sources = copies.sources(version) - self._releasing
+            sources = copies.sources(version, own) - self._releasing
         self._releasing.add(version)
         try:
             for instance in self._objects.written_as(sources):

@@ -18,7 +18,7 @@ import itertools
 import marshal
 import threading
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any
 
 from tessel.objects.sharing.arenas import Arena
@@ -128,14 +128,18 @@ class Copies:
         """Return their tokens, as of where the log is."""
         return {token for one in self._originals(version) for token in one.whole.named}
 
-    def sources(self, version: int) -> set[int]:
-        """Return the others that may hold the script's own objects, of which this has copies."""
-        lacking = [one for one in self._originals(version) if not one.whole.named]
+    def sources(self, version: int, own: Container[int] = ()) -> set[int]:
+        """Return the others that may hold the script's own objects, of which this has copies.
+
+        It has the very objects at the tags in `own`.
+        """
+        lacking = [one for one in self._originals(version, own) if not one.whole.named]
         holders = (form.holders.get(copy) for one in lacking for copy, form in one.scripts)
         return {holder.version for holder in holders if holder} - {version}
 
-    def _originals(self, version: int) -> set[Original]:
-        return {form.original for place in self.places(version).values() for _, form in place}
+    def _originals(self, version: int, besides: Container[int] = ()) -> set[Original]:
+        places = (place for tag, place in self.places(version).items() if tag not in besides)
+        return {form.original for place in places for _, form in place}
 
     def has_rivals(self, token: int) -> bool:
         """Say whether there is another copy of an object of the script's, or of its memory."""

@@ -32,6 +32,7 @@ class Healing:
         self._keeper, self._objects, self._places, self._data = keeper, objects, places, data
         self.healed: list[int] = []  #: The tags for which other objects have stood in.
         self._firsts: dict[Form, tuple[int, Any]] = {}  # Of the rest: a tag and its object.
+        self._overlaps: dict[Form, list[Form]] = {}
 
     def stand_ins(self, into: Sequence[Any]) -> codec.StandIns:
         if len(self._places) > 1:
@@ -44,17 +45,22 @@ class Healing:
         """Return the tokens of the script's objects that may lie where the version's will."""
         forms = (form for place in self._places.values() for _, form in place)
         placed = (form for form in forms if form.original.site and form.original.site[0].is_in_use)
-        others = (other for form in placed for other in form.original.overlapping(form))
+        others = (other for form in placed for other in self._overlapping(form))
         return {token for other in others for token in (*other.heirs, *other.named)}
 
     def rivals(self) -> Iterator[tuple[int, set[int], int | None, Fault]]:
         """Yield a tag that is not healed, and the tokens and any tag of what is one with it."""
         for tag in self._places.keys() - self.healed:
             for copy, form in self._places[tag]:
-                for other in form.original.overlapping(form):
+                for other in self._overlapping(form):
                     first = self._firsts[other][0] if other in self._firsts else None
                     why = () if form.changer else form.blame(copy, None)
                     yield tag, {*other.heirs, *other.named}, first, why
+
+    def _overlapping(self, form: Form) -> list[Form]:
+        if form not in self._overlaps:
+            self._overlaps[form] = [*form.original.overlapping(form)]
+        return self._overlaps[form]
 
     @functools.cached_property
     def _index(self) -> tuple[list[int], dict[int, list[int]]]:
