@@ -137,6 +137,38 @@ SCRIPTS = {
         for n in 0, 1:
             weigh(grid, n)
     """,
+    "fillers-of-lazy-attributes": """
+        class Model:
+            def __init__(self):
+                self.solved, self.settings = {}, {"year": 0}
+            def __getstate__(self):
+                return {**vars(self), "solved": {}}
+        @task
+        def solve(model, n):
+            meet(n)
+            return model.solved.setdefault(n, 2 * n)
+        model = Model()
+        for n in 0, 1:
+            model.settings["year"] = n
+            solve(model, n)
+    """,
+    "readers-and-writers-of-cached-properties": """
+        class Grid:
+            n = 1
+            @functools.cached_property
+            def weight(self):
+                return 1 / self.n
+        @task
+        def weigh(grid, n):
+            meet(n)
+            return grid.weight
+        @task
+        def refine(grid: ReadWrite):
+            grid.n += 1
+        for n, grid in enumerate([Grid(), Grid()]):
+            weigh(grid, n)
+            refine(grid)
+    """,
     "arithmetic-on-cached-properties": """
         import pandas as pd
         @dataclasses.dataclass

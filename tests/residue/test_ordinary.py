@@ -91,7 +91,8 @@ def test_a_work_array_may_begin_with_any_bytes(cluster, tmp_path):
 
 
 CASES = Path(__file__).with_name("cases")
-PROPERTIES = *read_table(CASES / "properties.txt"), *read_table(CASES / "openings.txt")
+TABLES = "properties.txt", "openings.txt", "lazy.txt"
+PROPERTIES = [case for table in TABLES for case in read_table(CASES / table)]
 STOPPED = {case.name: case.files for case in PROPERTIES if case.marked("stops here")}
 
 

@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, codec, definitions, hooks, reducers, unabridged
+from tessel.values import arrays, codec, definitions, gaps, hooks, lazy, reducers, unabridged
 from tessel.values.catalog import catalog
 from tessel.values.encoder import can_travel, in_order
 from tessel.values.errors import CannotTravel
@@ -149,7 +149,7 @@ class _Comparison:
         return None
 
     def _unabridged(self, old: Any, new: Any) -> str | None:
-        """What the user's pickle leaves out may be a cache, which a task may fill and no more."""
+        """A task may fill a lazy attribute, which is then residue."""
         try:
             if (found := self._reduced(old, new)) is not None:
                 return found
@@ -161,11 +161,14 @@ class _Comparison:
                 item
             ):
                 return f".{name}"
-        for name, item in before.items():
-            if item is None or item is False or unabridged.is_local(item, can_travel):
+        fillable = lazy.names_of(old).values()
+        for name in before | after:
+            item, now = before.get(name, _ABSENT), after.get(name, _ABSENT)
+            if name in fillable and not isinstance(item, dict):
                 continue
-            now = after.get(name, _ABSENT)
-            if isinstance(item, dict) and isinstance(now, dict):
+            if name in gaps.of(old) or (name in before and unabridged.is_local(item, can_travel)):
+                continue
+            if name in fillable and isinstance(now, dict):
                 item, now = dict(item), dict(itertools.islice(now.items(), len(item)))
             if (found := self.values(item, now)) is not None:
                 return f".{name}{found}"

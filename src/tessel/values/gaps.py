@@ -18,6 +18,7 @@ from typing import Any, NoReturn
 
 from tessel.cpython.instances import own_dict
 from tessel.values import errors, hooks, reducers
+from tessel.values._openings import dict_of, watched
 from tessel.values.errors import TaskMisuse
 
 ABSENT: Any = object()  #: Stands for an attribute that is not there.
@@ -83,6 +84,15 @@ def note(copy: Any, name: str, mark: str) -> None:
     forget = _gaps.pop
     owner = weakref.ref(copy, lambda _: forget(key, None)) if cls.__weakrefoffset__ else copy
     _gaps[key] = _Gap(mark, reducers.attributes(copy).get(name, ABSENT), owner)
+    watch(cls, name)
+
+
+def forget(copy: Any, name: str) -> bool:
+    """Stop watching for reads, and say whether the gap was still open."""
+    return bool(_open_gap(copy, name) and _gaps.pop((id(copy), name)))
+
+
+def watch(cls: Any, name: str) -> None:
     if type(vars(cls).get(name)) is not Watch:
         type.__setattr__(cls, name, Watch(cls, name))
 
@@ -142,8 +152,13 @@ class Watch:
         self._cls, self._name = cls, name
         #: What the class has by that name, if anything.
         self.under = {name: vars(cls)[name]} if name in vars(cls) else {}
+        self._is_plain = cls.__dictoffset__ and not hasattr(type(self._hidden()), "__set__")
 
     def __get__(self, instance: Any, owner: type) -> Any:
+        if id(instance) in watched:
+            hooks.reading_attribute(instance, self._name)
+        if not _gaps:
+            return self._read(instance, owner)
         gap = _open_gap(instance, self._name)
         if gap and gap.suits(_reader().f_code, self._name):
             return _Handle(gap, self)
@@ -154,6 +169,7 @@ class Watch:
                 self._doubt(gap)
 
     def __set__(self, instance: Any, value: Any) -> None:
+        hooks.setting_attribute(instance, self._name, value, _reader())
         if hasattr(type(hidden := self._hidden()), "__set__"):
             hidden.__set__(instance, value)
         else:
@@ -161,6 +177,7 @@ class Watch:
         close(instance, self._name)
 
     def __delete__(self, instance: Any) -> None:
+        hooks.reading_attribute(instance, self._name)
         close(instance, self._name)
         if hasattr(type(hidden := self._hidden()), "__delete__"):
             hidden.__delete__(instance)
@@ -173,6 +190,8 @@ class Watch:
         return next((each for each in plain if each is not ABSENT), ABSENT)
 
     def _read(self, instance: Any, owner: type) -> Any:
+        if self._is_plain and instance is not None and self._name in (own := dict_of(instance)):
+            return own[self._name]
         hidden, names = self._hidden(), own_dict(instance) or {}
         if self._name in names and not hasattr(type(hidden), "__set__"):
             return names[self._name]

@@ -68,12 +68,16 @@ is_followed: Callable[[object], bool] = lambda value: False  # noqa: E731
 before_entry: Callable[[Any, Any], None] = lambda variable, owner: None  # noqa: E731
 #: Told the holder of a cache that has been cleared.
 forget_entries: Callable[[str], None] = lambda holder: None  # noqa: E731
-#: Whether any call may have a class with a `cached_property`.
+#: Whether any call may have a class with a `cached_property`, or with lazy attributes.
 has_sent_properties = False
 #: Told of an object whose `__dict__` the user's code is about to use, or to delete from.
 before_opening: Callable[[Any], None] = lambda instance: None  # noqa: E731
 #: Told before any frame opens a watched object; see `values.properties`.
 opened_by: Callable[[Any, FrameType], None] = lambda instance, frame: None  # noqa: E731
+#: Told of an object and a name before an attribute that has a `gaps.Watch` is read or deleted,
+reading_attribute: Callable[[Any, str], None] = lambda instance, name: None  # noqa: E731
+#: and of the value and the frame too before it is set.
+setting_attribute: Callable[[Any, str, Any, FrameType], None] = lambda *_: None  # noqa: E731
 #: Returns what other processes can know one of the script's objects by, if anything.
 name_of: Callable[[object], str] = lambda instance: ""  # noqa: E731
 

@@ -80,7 +80,9 @@ def says_how_to_pickle(cls: type) -> bool:
 def has_users_pickle(cls: type) -> bool:
     """Return whether a class would be transparent but for the user's own code for pickles."""
     is_open = says_how_to_pickle(cls) and _compiled_base(cls) in _BASES
-    return is_open and cls is not object and all(map(is_user_class, _authors(cls) - _BASES))
+    is_users = is_open and cls is not object and all(map(is_user_class, _authors(cls) - _BASES))
+    hooks.has_sent_properties |= is_users
+    return is_users
 
 
 def _authors(cls: type) -> set[type]:

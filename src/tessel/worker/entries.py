@@ -15,13 +15,25 @@ from tessel.values import caches, codec, errors, hooks, made
 from tessel.values._openings import dict_of, watched
 from tessel.values.encoder import can_travel
 from tessel.values.entries import Entry
+from tessel.values.lazy import is_followed
 from tessel.values.nodes import ATOMS
 from tessel.values.parts import is_stream
 from tessel.values.properties import can_be_named, holders_of
-from tessel.values.residue import FRESH, INPUT_STEP, OBJECT, Lookups, Made, Piece, State, Variable
+from tessel.values.residue import (
+    FRESH,
+    INPUT_STEP,
+    OBJECT,
+    Lookups,
+    Made,
+    Piece,
+    Start,
+    State,
+    Variable,
+)
 from tessel.worker.files.footprint import How
 from tessel.worker.files.table import REMOVED, WRITTEN
 from tessel.worker.files.view import View
+from tessel.worker.lazy import Lazy
 
 _MOST_WATCHED_FILLS = 256  # In one call. Later ones are taken to have no effect.
 #: A property's value goes in every ticket if it is tiny, or else in one while the worker has room.
@@ -55,7 +67,7 @@ class Entries:
         self._cleared: set[str] = set()  # Holders, by the running task.
         self._steady: set[Variable] = set()
         self._handlers: dict[Variable, _Handlers] = {}  # That making an entry has added.
-        self._fills = 0
+        self._fills, self._lazy = 0, Lazy()
         self.ticket = 0  #: The running call's.
         hooks.make_entry, hooks.name_of = self._fill, self._name_of
         hooks.forget_entries, hooks.before_entry = self._forget, self._before_entry
@@ -64,7 +76,7 @@ class Entries:
 
     @property
     def has_any(self) -> bool:
-        has_properties = self._filled or self.opened or watched
+        has_properties = self._filled or self.opened or watched or self._lazy.followed
         return bool(self._properties or self._uses or self._fills or has_properties)
 
     def bring(self, read_objects: _Objects, written_objects: _Objects = tuple) -> None:
@@ -100,11 +112,16 @@ class Entries:
                 if Variable(holder, self._name_of(each)) in given:
                     getattr(each, attribute)
 
-    def watch_properties(self, standing: list[Variable]) -> None:
+    def watch_properties(self, start: Start) -> None:
         """A written object gets its values now, and from then on has them as plain attributes."""
         found, read = _by_id(self._written_objects).items(), self._numbered()
         written = {key: pair for key, pair in found if can_be_named[type(pair[1])]}
-        self._objects, self._standing = read | written, standing
+        self._objects, self._standing = read | written, start.filled
+        for key, (_, owner) in self._objects.items():
+            if is_followed[type(owner)]:
+                self._lazy.follow(
+                    owner, start.state, is_written=key in written, is_repeated=start.is_repeated
+                )
         for _, owner in written.values():
             self._open(owner)
         for variable, owner in [*self._filled.items()]:
@@ -157,6 +174,9 @@ class Entries:
         holders, self._cleared = holders | self._cleared, set()
         end, self._start = dict(self._start), {}
         holders.update(variable.holder for variable in (*filled, *self.opened))
+        if self._lazy.followed:
+            end |= (attributes := self._lazy.after_task(self.unfit, self.emptied))
+            holders.update(variable.holder for variable in attributes)
         # With no hit, a task has had only the entries that it made.
         has_hit = not uses or any(cache.cache_info().hits != uses[cache][0] for cache in uses)
         kept, new, self._made = caches.kept_entries(), self._made, []

@@ -22,6 +22,7 @@ from tessel.values.kinds import load_code
 from tessel.values.modules import add_library_folders
 from tessel.values.snapshot import changed_read
 
+_SIGNS_OF_PROPERTIES = b"cached_property", b"__getstate__", b"__reduce"
 #: For each of the user's `lru_cache` functions, what its globals were while it was filled.
 _filled_under: dict[Any, tuple[int, bytes]] = {}
 
@@ -54,7 +55,8 @@ class Program:
         self._owners = {key: catalog.get(key) for key in code.recipes if key not in code.compiled}
         self._names = {*code.static, *code.dynamic}
         self.has_finalizers = any(name == "__del__" for _, name in self._names)
-        self.has_properties = b"cached_property" in self.encoded
+        #: Whether its objects may have cached properties, or lazy attributes.
+        self.has_properties = any(map(self.encoded.__contains__, _SIGNS_OF_PROPERTIES))
         self.has_memory_limit = bool(kind.memory)
         self.dynamic: list[places.Place] = [(catalog.get(key), name) for key, name in code.dynamic]
         self.caches = [o for o in self._owners.values() if type(o) is functools._lru_cache_wrapper]

@@ -65,7 +65,7 @@ class Residue:
         self.entries.count(program.caches)
         self.variables.before_task(start.variables)
         if program.has_properties:
-            self.entries.watch_properties(start.filled)
+            self.entries.watch_properties(start)
 
     def note_variables(self) -> None:
         self._touches = self.variables.after_task()

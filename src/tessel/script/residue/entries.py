@@ -21,14 +21,27 @@ from tessel.objects.renaming import trap
 from tessel.script import engine
 from tessel.script.printing.output import Output
 from tessel.script.residue.judge import Judge
+from tessel.script.residue.lazy import Lazy
 from tessel.script.residue.lines import users_line
-from tessel.values import caches, calls, codec, decoder, encoder, hooks, made, properties, reducers
+from tessel.values import (
+    caches,
+    calls,
+    codec,
+    decoder,
+    encoder,
+    hooks,
+    lazy,
+    made,
+    properties,
+    reducers,
+)
 from tessel.values._openings import dict_of, watched
 from tessel.values.encoder import Encoder
 from tessel.values.entries import Entry
+from tessel.values.members import has_lent_its_dict
 from tessel.values.residue import FRESH, Lookups, Variable
 
-_CODEC = {each.__file__ for each in (codec, calls, encoder, decoder, reducers)}
+_CODEC = {each.__file__ for each in (codec, calls, encoder, decoder, reducers, lazy)}
 _PASSING_ON = {each.__name__ for each in (forwarding, future, trap)}
 #: A library waits so often for a property that no task has filled, and again after a new line.
 _MOST_VAIN_WAITS = 1
@@ -42,8 +55,12 @@ class Entries:
         hooks.make_entry, hooks.name_of = self._make, judge.objects.name_of
         hooks.before_entry, hooks.forget_entries = self._wait, self._forget
         hooks.before_opening, hooks.opened_by = self._open, self._opened_by
+        self._lazy = Lazy(link, judge, self._await_attribute, self._refusal)
+        hooks.reading_attribute = self._read_attribute
         self._vain_waits = Counter[tuple[str, int]]()  # By holder, and the count of sites.
-        self.exposed: list[object] = []  #: The last call's objects whose `__dict__` someone has.
+        #: The last call's objects whose `__dict__` or lazy dicts the script may hold.
+        self.exposed: list[tuple[object, list[str]]] = []
+        self._encoded: list[Any] = []  # Its objects, among which are copies of their attributes.
         self._opened: object = None
         self._filling: set[Variable] = set()  # The properties whose functions are running.
         #: Values that stand for lost ones, which the script may only delete: each with its owner.
@@ -56,13 +73,31 @@ class Entries:
             return
         self._judge.objects.note_call(ticket, encoder)
         for each in encoder.objects[encoder.written_objects :] if watched else ():
-            if id(each) in watched and sys.getrefcount(dict_of(each)) > 2:
-                self.exposed.append(each)
+            if id(each) in watched and (
+                (names := self._lazy.new_tables(each)) or has_lent_its_dict(each)
+            ):
+                self.exposed.append((each, names))
+                self._encoded = encoder.objects
         self.check()
 
     def after_call(self) -> None:
+        """Nothing would see the script's use of a dict that it already holds."""
         exposed, self.exposed = self.exposed, []
-        self.before_copy(exposed)
+        names = {name for _, own in exposed for name in own}
+        copies = [each for each in self._encoded if type(each) is dict and names & each.keys()]
+        counts = Counter(id(each[name]) for each in copies for name in names & each.keys())
+        self._encoded = []
+
+        def is_held(fields: dict[str, Any], name: str) -> bool:
+            key = id(fields.get(name))
+            return sys.getrefcount(fields.get(name)) > 2 + counts[key] + hooks.kept_references(key)
+
+        self.before_copy(
+            item
+            for item, own in exposed
+            if not hooks.is_pending(item)
+            and (has_lent_its_dict(item) or any(is_held(dict_of(item), name) for name in own))
+        )
 
     def before_copy(self, objects: Iterable[object]) -> None:
         for item in objects if watched else ():
@@ -104,13 +139,15 @@ class Entries:
     def _open(self, item: Any, *, may_guess: bool = False) -> None:
         """Give an object the properties that tasks have filled, since it may now lose them."""
         is_pending = hooks.is_pending(item)
-        if not (is_pending or properties.holders_of[type(item)]) or self._is_own_doing():
+        may_lack = id(item) in watched or properties.holders_of[type(item)]
+        if not (is_pending or may_lack) or self._is_own_doing():
             return
         item = engine.get().sync(item) if is_pending else item
         firsts, last_call = self._judge.firsts, self._judge.objects.last_call.get(id(item), -1)
         found = {v: name for v, name in self._properties_of(item).items() if v not in self._filling}
         lacking = [variable for variable in found if found[variable] not in dict_of(item)]
         present = found.keys() - lacking if id(item) in watched else ()
+        self._lazy.take_all(item)
         watched.discard(id(item))
         if lacking and last_call >= self._link.settled:
             if may_guess and all([*map(self._seems_unused, lacking)]):
@@ -128,9 +165,20 @@ class Entries:
             self._end(variable, self._link.next_ticket)
             hooks.tell("cleared", *variable)
 
+    def _read_attribute(self, item: Any, name: str) -> None:
+        if self._lazy.is_owed(item, name) and not self._is_own_doing():
+            self._lazy.take(item, name)
+
+    def _await_attribute(self, variable: Variable) -> None:
+        if self._seems_unused(variable):
+            self._judge.used_before[variable] = self._link.next_ticket
+        else:
+            self._output.drain_past_failure()
+
     def _seems_unused(self, variable: Variable) -> bool:
         self._vain_waits[key := (variable.holder, len(self._judge.sites.by_number))] += 1
-        is_used = variable.holder in self._judge.fillers
+        is_property = variable.holder.startswith(properties.HOLDER)
+        is_used = variable.holder in (self._judge.fillers if is_property else self._judge.writers)
         return not is_used and self._vain_waits[key] > _MOST_VAIN_WAITS
 
     def _is_own_doing(self) -> bool:

@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable, Container, Sequence
 from typing import Any, TypeVar
 
-from tessel.values import caches, hooks, properties
+from tessel.values import caches, gaps, hooks, lazy, properties
 from tessel.values._openings import watched
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
@@ -24,6 +24,11 @@ _T = TypeVar("_T")
 @ByClass
 def _may_be_a_key(cls: Any) -> bool:
     return properties.can_be_named[cls] and cls.__hash__ is object.__hash__
+
+
+@ByClass
+def _may_be_filled(cls: type) -> bool:
+    return bool(properties.holders_of[cls]) or lazy.is_followed[cls]
 
 
 def _only(state: dict[Variable, _T], is_known: Callable[[int], bool]) -> dict[Variable, _T]:
@@ -77,12 +82,14 @@ class Named:
         self._living: dict[int, tuple[int, object]] = {}  # By id: a serial, and a weak reference.
         self._calls: dict[int, Names] = {}  # By ticket.
         self._written: set[int] = set()  # Their ids, if they now stand for a version.
+        #: By id, the holder of each lazy attribute that calls may have filled.
+        self.lazy: dict[int, dict[str, str]] = {}
         self._tickets: deque[int] = deque()
         self.last_call: dict[int, int] = {}  #: Tickets, by the id of each that is alive.
 
     def note_call(self, ticket: int, encoder: Encoder) -> None:
         classes, serials = set(map(type, encoder.objects)), {}
-        has_properties = any(map(properties.holders_of.__getitem__, classes))
+        has_properties = any(map(_may_be_filled.__getitem__, classes))
         counts = (properties.can_be_named if has_properties else _may_be_a_key).__getitem__
         if has_properties or (caches.are_reached() and any(map(counts, classes))):
             found = (
@@ -133,8 +140,11 @@ class Named:
         elif serial and key in self._written:
             self._written.remove(key)
             self._living[key] = serial, self._living[key][1]
-        if properties.holders_of[type(instance)]:
+        if _may_be_filled[type(instance)]:
             watched.add(key)
+            self.lazy[key] = {name: holder for holder, name in lazy.names_of(instance).items()}
+            for name in self.lazy[key]:
+                gaps.watch(type(instance), name)
         self.last_call[key] = max(ticket, self.last_call.get(key, 0))
         return self._living[key][0]
 
@@ -142,3 +152,4 @@ class Named:
         del self._living[key], self.last_call[key]
         self._written.discard(key)
         watched.discard(key)
+        self.lazy.pop(key, None)
