@@ -7,7 +7,6 @@ from typing import Any
 from tessel.client.link import Link
 from tessel.script.residue.judge import Judge
 from tessel.values import hooks, lazy
-from tessel.values._openings import dict_of
 from tessel.values.residue import Variable
 
 
