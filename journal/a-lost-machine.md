@@ -33,7 +33,10 @@ So the resume undoes, saves what was there, and says that it could not tell.
 
 That proves a limit only for a change after the last beat. A model-run review made one 6 s after the job's last write and 6 s before
 the loss, and it too was undone with no question. After a kill of the script alone the resume asked, so the machine knew, in its table.
-So `edit_before_machine_is_lost` is an open bug. To fix it, the watcher would ask `observer.changed_by_others` at each beat, and sync the answer with it.
+So the watcher now *inspects*: it asks that table about all of the run's paths, and syncs the answer with the time at which it began. After a
+loss, the resume asks about those paths, and about any change later than both the inspection and the lease. Inspections come each second, or
+after twenty times their own CPU time in a job with very many files. What is left, `edit_as_machine_is_lost`, is the pair above: a change after the
+last inspection, while the job holds a lease. Asking about all of those would stop every resume of a job that was writing as its machine was lost.
 
 ## `killed_in_last_instant`
 

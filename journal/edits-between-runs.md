@@ -29,7 +29,12 @@ folder above it, or by making a stand-in?
 | Ask at the end, as before | Never wrong, but 0.3.2 needed no flag. |
 | **Decide at the end, and start the interpreter again** | Chosen. Output that follows the first such look is held, for 20 s at most. |
 
-The script's own lines run twice, and standard error shows both goes. Where that could show in another way (piped input, a program
+Standard error used to show both goes. Asking whenever it had been written to would refuse each analysis that logs. A spool in the script
+would lose a crash's last words, and programs that inherit it. Skipping as many lines as were shown, as for standard output, is upset by
+notices. So a small process holds it from the run's start, until the run redoes a file, ends or dies, or for 20 s. The price is that
+an edited resume's log can come that much later. Tasks' own standard error still passes: a task may run twice, by the stated limit.
+
+The script's own lines run twice. Where that could show in another way (piped input, a program
 that prints, a server, an untracked path, lines before the import, a notebook), the run asks as before. So it does if the second go
 changes one of the files. An analysis that ends with 0 finishes the job, as it did in 0.3.2 and does under `--keep`.
 
@@ -47,19 +52,23 @@ and edit the line that gives the station and so the result. With the ids and the
 same system calls. The first wants the old file gone, and the second is promised that it is back. Waiting shows nothing more. Asking
 would stop every edit that renames an output, and it would come after the work. So the file returns, and the run names it.
 
-Between the two, `undo/stand_ins.py` still goes by appearances. Names that differ in a scrambled token, or that differ much and hold the
-same bytes, stand in for each other. That is a guess, and it errs both ways: a file named by a hash of its parameters is saved where it
-should return, and a short random token can pass for a word. It only chooses between two places, both named, and loses nothing.
-The proof does not cover it, so `hashed_name_does_not_return` is an open bug. Returning every such file would keep the promise, and
-widen the limit above to random names. Noting whether a name's token came from `getrandom` would tell most of the two kinds apart.
+`undo/stand_ins.py` used to go by appearances: a scrambled token, or a very different name with the same bytes. So a file named by a hash
+of its parameters was saved where it should return. Returning every file would keep the promise, but double each Parquet data set whose
+script had a typo mended. So the draws are observed instead (`system/draws.py`), in the script and in tasks: two names stand in for each other
+only if both hold a token that the job drew, and are the same but for that. A name drawn elsewhere, as by a program, with under eight
+characters of its token, or after a run's first 20,000 draws, returns, as the contract promises. Looks remain a reason to ask.
 
 **`bare_copy_starts_new_job`.** A job stops with `state.txt` at 105. `cp w/* copy` and `printf 105 > copy/state.txt` leave the same
 folder, and the second must start a job. A marker file would not be copied either. Comparing new folders with all stopped jobs by
 their bytes alone refused unrelated folders in the tests. So a copy is known only beside its source, or with its times.
 
-That holds for `cp w/*`, and not for `cp -r`, `rsync` or `tar`, which take a hidden file along. So `copied_folder_starts_new_job` is an
-open bug. A marker that the seal puts in the job's folder, and that the next run removes before its first line, would fix it, and
-no script would list it. A run that has no seal needs the marker from its start, hidden from its listings.
+**`copied_folder_starts_new_job`.** `cp -r`, `rsync` and `tar` take a hidden file along, so there is now a marker. The watcher moves it
+into the folder within a second of the first update, and at the seal. That covers kills, Ctrl-C, stopped clusters and lost machines.
+Listings in the job hide it. Putting it there at each start would close that second, but litter the folders of jobs that update nothing.
+
+A script that ends by its own error cannot have one. It must leave the files that it leaves line by line, and the conformance cases
+compare those. The pair: the counter raises at 105, once under Tessel and once under the oracle. `diff -r` finds the two folders equal, so
+their copies are. In the second, a run must start a new job, as in any folder that plain Python has left.
 
 ## Wrong guesses
 

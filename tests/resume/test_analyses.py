@@ -50,6 +50,25 @@ def test_it_sees_the_files_and_no_line_shows_twice(resume, tmp_path, analysis, p
     assert (tmp_path / "work/rows").read_text() == "x"
 
 
+@pytest.mark.parametrize(
+    "line",
+    [
+        "import logging; logging.warning(found)",
+        'import subprocess; subprocess.check_output(f"echo {found} >&2", shell=True)',
+    ],
+)
+def test_standard_error_is_that_of_the_second_go(resume, line):
+    start = 'print("begun", file=sys.stderr)\nfound = "found " + str(len(glob.glob("out/*")))\n'
+    outcome = resume(start + line)
+    counts = [outcome.stderr.count(text) for text in ("begun", "found 0", "found 1")]
+    assert (outcome.status, counts) == (0, [1, 0, 1]), str(outcome)
+
+
+@pytest.mark.parametrize("end", ["os.kill(os.getpid(), 9)", "1 / 0", "pass"])
+def test_held_errors_are_shown_if_there_is_no_second_go(resume, end):
+    assert resume(f'print("last" + " words", file=sys.stderr); {end}').stderr.count("last w") == 1
+
+
 def test_the_same_holds_under_plain_python(resume):
     assert resume(GLOB, PYTHON).stdout == "start\nof ['out/a']\n"
 

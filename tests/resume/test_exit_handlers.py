@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.scripts import SCRIPT, write_files
+from tests.undo.harness import MARKER
 
 SAVES = """
     import atexit, json, signal, sys, tessel
@@ -56,6 +57,7 @@ def test_a_handler_that_needs_an_unsynced_result_empties_no_file(name, cluster, 
     write_files(tmp_path, {SCRIPT: SAVES, "state": "100"})
     stopped = cluster.runner.run(tmp_path, args=[name], stdin="stop")
     texts = {name: stopped.files[name][1] for name in stopped.files.keys() - {SCRIPT}}
+    texts = {name: text for name, text in texts.items() if not name.startswith(MARKER)}
     assert (stopped.status, texts) == (130, {"state": b"100", "note": b"ended"}), str(stopped)
     resumed = cluster.runner.run(tmp_path, args=[name], stdin="")
     assert (resumed.status, resumed.files[name][1]) == (0, b"101"), str(resumed)

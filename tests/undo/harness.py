@@ -12,6 +12,7 @@ from tessel.undo import survivors
 
 DRIVER = str(Path(__file__).with_name("driver.py"))
 KILLED, REFUSED = -9, 3
+MARKER = ".tessel-undo-marker-"
 #: As if it had died with its machine, before its first beat.
 NO_WATCHER = "from tessel.undo import watcher; watcher.start = lambda run: None"
 
@@ -62,9 +63,9 @@ class Project:
 
     def refusal(self, *flags):
         """Return the text of one, after checking that it has changed nothing."""
-        before = self.files()
+        before = snapshot(self.work)
         text = self.run(*flags, status=REFUSED).stderr
-        assert self.files() == before
+        assert snapshot(self.work) == before
         return text
 
     def runs(self):
@@ -84,7 +85,9 @@ class Project:
             (self.runs()[-1] / name).unlink()
 
     def files(self, *, times=False):
-        return snapshot(self.work, times=times)
+        """Return the script's. `refusal` and `is_tidy` mind a stopped job's marker too."""
+        found = snapshot(self.work, times=times)
+        return {name: found[name] for name in found if not name.startswith(MARKER)}
 
     def saved(self):
         """Return each saved file's name and content."""
@@ -96,7 +99,7 @@ class Project:
 
     def is_tidy(self):
         return not list(self.top.glob(".tessel-undo-*/*")) and not [
-            name for name in _attributes(self.work) if "tessel" in name
+            name for name in (*_attributes(self.work), *os.listdir(self.work)) if "tessel" in name
         ]
 
 

@@ -49,26 +49,48 @@ def test_a_data_set_with_random_names_is_not_doubled(project, edit):
 
 @pytest.mark.parametrize("inside", ["", "/data"], ids=["file", "folder"])
 @pytest.mark.parametrize(
-    ("old", "new", "text", "returns"),
+    ("old", "new", "text"),
     [
-        ("3f2a9c1be07d4a55-0.parquet", "b81c04e6d9f3427a-0.parquet", "other", False),
-        ("tmpk3x_9qaz", "tmp0bwe7mcu", "other", False),
-        ("part-1799423289.25", "part-1799423291.125", "rows", False),
-        ("part-40213", "part-40288", "rows and more", False),
-        ("control", "doubled", "other", True),
-        ("tas_1990", "tas_1991", "rows", True),
-        ("tas_19990101", "tas_20001231", "other", True),
-        ("ssp245_r1i1p1f1_2015", "ssp585_r2i1p1f1_2100", "other", True),
+        ("3f2a9c1be07d4a55-0.parquet", "b81c04e6d9f3427a-0.parquet", "other"),
+        ("tmpk3x_9qaz", "tmp0bwe7mcu", "other"),
+        ("part-1799423289.25", "part-1799423291.125", "rows"),
+        ("part-40213", "part-40288", "rows and more"),
+        ("control", "doubled", "other"),
+        ("tas_1990", "tas_1991", "rows"),
+        ("tas_19990101", "tas_20001231", "other"),
+        ("ssp245_r1i1p1f1_2015", "ssp585_r2i1p1f1_2100", "other"),
     ],
 )
-def test_only_a_name_that_chance_has_changed_stands_in(project, inside, old, new, text, returns):
+def test_a_name_that_the_script_spells_returns_however_it_looks(project, inside, old, new, text):
     script = 'p = Path("set/{}"); p.parent.mkdir(parents=True); p.write_text("{}")'
     project.write(script.format(old + inside, "rows"))
     project.stop()
     project.write(script.format(new + inside, text))
     assert old in project.run().stderr
-    assert names(project, "set") == sorted([new] + [old] * returns)
-    assert len(project.saved()) == (not returns)
+    assert (names(project, "set"), project.saved()) == (sorted([new, old]), [])
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        'f"set/{uuid.uuid4().hex}-0.parquet"',
+        'f"set/{uuid.uuid4()}/data"',
+        'f"set/part-{uuid.uuid4().hex[:8]}.nc"',
+        'f"set/{secrets.token_hex(6)}"',
+        'tempfile.mkstemp(dir="set")[1]',
+        'tempfile.mkdtemp(dir="set") + "/data"',
+    ],
+)
+def test_a_name_that_was_drawn_stands_in(project, name):
+    script = f"""
+        import secrets, tempfile, uuid
+        os.mkdir("set"); p = Path({name}); p.parent.mkdir(exist_ok=True); p.write_text("rows")
+        """
+    project.write(script)
+    project.stop()
+    project.write(script.replace("rows", "other"))
+    project.run()
+    assert (len(names(project, "set")), [text for _, text in project.saved()]) == (1, ["rows"])
 
 
 @pytest.mark.parametrize("clearing", ['import shutil; shutil.rmtree("d")', 'os.rename("d", "e")'])

@@ -266,8 +266,10 @@ bool tessel_log_has_changed(const char *path) {
     Site site;
     if (!take_log_lock())
         return false;
+    /* Asking for a holder would make a stranger's folder known, and hide it from the next question. */
     bool has_changed = !find_site(&site, AT_FDCWD, path, NO_FOLLOW) &&
-                       (has_other_holder(&site) || has_other_content(&site) || is_added(&site));
+                       ((find_inode(&site.folder) && has_other_holder(&site)) ||
+                        has_other_content(&site) || is_added(&site));
     give_log_lock();
     return has_changed;
 }

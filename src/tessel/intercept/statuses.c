@@ -12,7 +12,7 @@
 #include <link.h>
 #include <sys/sysmacros.h>
 
-enum { MAYBE = 1 }; /* `statuses.py` has the same number. */
+enum { MAYBE = 1, OF_FOLDER = 4 }; /* `statuses.py` has the same numbers. */
 
 static uintptr_t pythons_start, pythons_size;
 
@@ -48,8 +48,8 @@ int tell_status(int result, struct stat *status, const void *caller) {
         show_true_times(status);
     if (result || !is_viewing())
         return result;
-    if ((uintptr_t)caller - pythons_start >= pythons_size && !S_ISDIR(status->st_mode))
-        tessel_view_ask(status->st_ino, MAYBE);
+    if ((uintptr_t)caller - pythons_start >= pythons_size)
+        tessel_view_ask(status->st_ino, S_ISDIR(status->st_mode) ? OF_FOLDER : MAYBE);
     disguise(status);
     return 0;
 }

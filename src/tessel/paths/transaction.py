@@ -28,6 +28,7 @@ from tessel.protocol.job_names import EARLIER_RELEASE
 from tessel.protocol.variables import ignored_variables
 from tessel.protocol.wording import as_text
 from tessel.script.start import second_go
+from tessel.system.held_errors import HeldErrors
 from tessel.undo import programs
 from tessel.undo.earlier import converting
 from tessel.values import untracked
@@ -148,6 +149,7 @@ class Transaction:
             )
             doubts.save(self.run.folder)
             programs.install(self.run)
+        self.run.follow_draws(unwatched)
         self.draft = second_go.Draft(self._has_missed)
         untracked.listeners.append(self.run.exempt)
         if not options.script.name and "IPython" in sys.modules:
@@ -167,6 +169,8 @@ class Transaction:
         """The job has started on a cluster."""
         self._link = link
         self.run.set_uncalled(False)
+        with unwatched, undo.paused():
+            self.draft.hold_errors(HeldErrors)
         link.when_ready(lambda ready: self.run.exempt(ready.spool))
         link.on_recorded = partial(self._keep_length, link)
         listen(dict.fromkeys(("os.kill", "os.killpg"), lambda event: programs.saw_signal(*event)))

@@ -11,7 +11,7 @@ Terms
     store         A hidden folder, on each file system, for logs, before-images and leftovers.
     ledger        Not ours: the heads' list of done tasks. It holds a run's `token`.
     index         A job's list of its runs, and their states. See `jobs`.
-    flag          A note on the working directory that names the job's store.
+    flag          A note on the working directory that names the job's store. See `flags`.
     seal          How the changed paths were when a run's last process had gone.
     stranger      Anyone who is not a process of the run.
     leftover      What a run left at a path, and an undo has moved into the store.

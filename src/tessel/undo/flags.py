@@ -2,6 +2,10 @@
 
 It is an attribute of the working directory, which no listing shows, and which goes along with a
 rename or `cp -a`. Where that is refused, it is a file beside the store's root.
+
+`cp -r`, `rsync` and `tar` leave attributes behind. So once a run has updated a file, a hidden
+*marker* in the directory says the same. A script that ends by itself leaves none, since it must
+leave the files that plain Python does.
 """
 
 import json
@@ -10,8 +14,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from tessel.undo import files, stores
-from tessel.undo.jobs import Index, Job, short_digest
+from tessel.undo import files, machines, stores
+from tessel.undo.jobs import Index, Job, LoggedRun, short_digest
+from tessel.undo.records import DESTRUCTIVE, Kind
+
+_UNPLACED = "marker"  # In a run's folder. Moving it out succeeds once, and never after `unmark`.
 
 
 class Flag(NamedTuple):
@@ -35,13 +42,14 @@ def is_behind(index: Index, token: str) -> bool:
 def read(job: Job) -> Flag | None:
     with suppress(OSError):
         return Flag(*json.loads(os.getxattr(job.directory, _attribute(job))))
-    found = filter(None, map(files.load, _files(job)))
+    found = filter(None, map(files.load, [*_files(job), _marker(job)]))
     flags = (Flag(*fields) for fields in found)
     return next(flags, None)
 
 
 def put_up(job: Job, index: Index) -> None:
     flag = Flag(index.folder, token_of(index), job.directory, job.identity)
+    Path(index.logged()[-1].folder, _UNPLACED).write_text(json.dumps(flag))
     try:
         os.setxattr(job.directory, _attribute(job), json.dumps(flag).encode())
     except OSError:
@@ -50,15 +58,50 @@ def put_up(job: Job, index: Index) -> None:
         files.store(_file_beside(stores.root_of(index.folder), job), flag)
     else:
         files.sync([job.directory])
+    _remove_marker(job)
+
+
+def mark(run: LoggedRun) -> None:
+    """Put the marker in place, if a new job on a copy of the folder would repeat an update."""
+    job, unplaced = Job(run.index.directory, run.index.title), f"{run.folder}/{_UNPLACED}"
+    with suppress(OSError):
+        if files.exists(unplaced) and run.index.is_resumable and _has_updates(run):
+            files.sync([unplaced])
+            if machines.is_same(job.identity, run.index.identity):
+                os.rename(unplaced, _marker(job))
+                files.sync([job.directory])
+
+
+def unmark(run: LoggedRun) -> None:
+    Path(run.folder, _UNPLACED).unlink(missing_ok=True)
+    _remove_marker(Job(run.index.directory, run.index.title))
 
 
 def take_down(job: Job) -> None:
+    _remove_marker(job)
     with suppress(OSError):
         os.removexattr(job.directory, _attribute(job))
         files.sync([job.directory])
     for file in _files(job):
         Path(file).unlink(missing_ok=True)
         files.sync_names([file])
+
+
+def _has_updates(run: LoggedRun) -> bool:
+    kinds, top = DESTRUCTIVE | {Kind.ROWS}, {run.index.directory}
+    records = (each for logged in run.index.logged() for each in logged.records())
+    paths = (each.path for each in records if each.kind in kinds)
+    return any(files.is_within(path, top) and not stores.is_inside(path) for path in paths)
+
+
+def _marker(job: Job) -> str:
+    return f"{job.directory.rstrip('/')}{stores.PREFIX}marker-{short_digest(job.title)}"
+
+
+def _remove_marker(job: Job) -> None:
+    with suppress(OSError):
+        os.unlink(_marker(job))
+        files.sync([job.directory])
 
 
 def _attribute(job: Job) -> str:

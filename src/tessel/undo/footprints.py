@@ -7,7 +7,7 @@ what no run has dealt with is still wanted. It returns, and a run that looked fo
 
 import os
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from tessel.undo import files, stores
 from tessel.undo.jobs import LoggedRun
@@ -21,7 +21,7 @@ REMOVED = "removed"  #: In a run's folder: what its tasks removed, on disk or no
 class Footprint:
     """A path in a renamed folder counts under its first name too."""
 
-    def __init__(self, later: Iterable[LoggedRun], plan: Plan) -> None:
+    def __init__(self, later: list[LoggedRun], plan: Plan) -> None:
         self.undone = undone_paths(plan)
         self.read, self.new = set[str](), set[str]()
         self.removed = set[str]()  #: What the runs or their tasks made, and then took away.
@@ -37,7 +37,8 @@ class Footprint:
         self.touched |= self.removed
         self._vacated |= self.removed
         known = {each for path in self.undone for each in files.upwards(path)}
-        self.stand_ins = StandIns(lambda p: p not in known and files.is_within(p, self.new))
+        runs = later[0].index.logged() if later else []
+        self.stand_ins = StandIns(runs, lambda p: p not in known and files.is_within(p, self.new))
 
     def has_dealt_with(self, path: str, leftover: str = "") -> bool:
         if not self.touched.isdisjoint(self._names(path)) or files.is_within(path, self.removed):

@@ -106,6 +106,8 @@ def missed_work(
     for earlier in (each for each in undone_before(run) if may_differ_from(each) == is_edited):
         footprint = Footprint([run], plans.load(earlier))
         missed = footprint.missed(again := footprint.redone())
+        if not (is_whole and is_edited):
+            again |= footprint.perhaps_redone()
         if again and not is_edited:
             continue
         is_doubtful |= bool(again) and not is_whole

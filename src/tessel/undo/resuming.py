@@ -7,6 +7,7 @@ from tessel.undo import (
     conflicts,
     files,
     finding,
+    folder_times,
     looks,
     machines,
     members,
@@ -88,6 +89,7 @@ def _undo(run: LoggedRun, choice: Choice, notify: Notify, variables: str) -> boo
     index = run.index
     if reason := room.explain(run):
         raise Refused(f"{reason}. {AS_THEY_ARE}")
+    folder_times.note_before_undo(run)
     seal = sealed(run)
     outside.check(run, seal, choice, notify)
     side_files.put_back(run, seal, choice, notify)

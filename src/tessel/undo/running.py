@@ -4,19 +4,22 @@ import mmap
 import os
 import threading
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import wraps
 from importlib.machinery import FileFinder
+from itertools import count
 from pathlib import Path
 
 from tessel.intercept import observer
 from tessel.intercept.layout import HEAD_BYTES
+from tessel.system import draws
 from tessel.undo import (
     analyses,
     asides,
     files,
     finding,
     flags,
+    folder_times,
     footprints,
     leftovers,
     looks,
@@ -25,6 +28,7 @@ from tessel.undo import (
     outside,
     resuming,
     room,
+    stand_ins,
     stores,
     survivors,
     tidying,
@@ -40,6 +44,7 @@ ENDING = "ending"  #: Begins the name of a file that stays from a commit until i
 _AGAIN = 99  # The status by which a script asks a batch system to submit it again.
 FINISHING = "finishing"  #: It is there from when the files are complete until the commit.
 _UNCALLED = "uncalled"  # In the folder of a kernel's run, until it calls a task.
+_MOST_DRAWS = 20_000  # Of the script's that are noted. Later names count as chosen.
 _MISSED = (
     "the edited script looked for {}, which the stopped run had made or changed, and did not do"
     " that again. This run is undone, and the files are as the stopped run left them. To go on from"
@@ -68,6 +73,7 @@ class Run:
         self._process, self._is_over, self._has_asked = os.getpid(), False, False
         self.others_work: list[members.Work] = []  #: After the commit: for `opening.reopen`.
         self._outlook = analyses.Outlook(logged)
+        self.folder_times = folder_times.FolderTimes(logged, notify)
         _hide_import_listings()
 
     @property
@@ -141,6 +147,23 @@ class Run:
         """Note that a task has removed a path, which may never have been on disk in this run."""
         if path in self._above_undone or files.is_within(path, self._undone):
             self._removed.add(path)
+
+    def follow_draws(self, unwatched: AbstractContextManager[object]) -> None:
+        """Note this process's from now on."""
+        counter = count()
+
+        def hear(token: str) -> None:
+            if next(counter) < _MOST_DRAWS and not self._is_over:
+                with unwatched:
+                    self.saw_draw(token)
+
+        draws.watch()
+        draws.listeners[:] = [hear]
+
+    def saw_draw(self, token: str) -> None:
+        """Note a random token, which may be in a file's name."""
+        with observer.paused(), suppress(OSError):
+            self._logged.note(stand_ins.DRAWS, token)
 
     def leftover(self, path: str) -> str | None:
         """Return where the latest file lies that an undone run had left at a path."""
@@ -297,6 +320,7 @@ class Run:
                 Path(ending).touch()
             self._index.is_finished = self._is_over = True
             self._index.save()
+            flags.unmark(self._logged)
             observer.finish()
             others = set[int]()
             if may_return:
@@ -323,16 +347,19 @@ class Run:
             if not self._is_current():
                 return
             observer.sync()
+            settle_marker = flags.unmark if status is not None or error else flags.mark
             Path(self.folder, FINISHING).unlink(missing_ok=True)
             self._sum_up()
             if reason := room.explain(self._logged):
                 self._notify(f"{reason}. It can only be resumed with --keep")
+                settle_marker(self._logged)
                 return
             missed = looks.missed_work(self._logged, is_whole=False, error=error)
             if missed and not self._insists and (paths := looks.named_in(error, missed[1])):
                 cause = error.strip().partition("\n")[0]
                 text = f"the script failed ({cause}): {_MISSED.format(named(paths))}"
                 raise self._withdrawn_for(missed[0], text)
+            settle_marker(self._logged)
             if missed:
                 self._notify(
                     f"this run looked for {named(missed[1])}, which an earlier run had made or"
@@ -359,6 +386,7 @@ class Run:
             self._is_over = True
             survivors.end_others(self._logged)
             resuming.withdraw(self._logged, earlier, self._notify)
+            flags.mark(self._logged)
 
     def _sum_up(self) -> None:
         if self._removed:

@@ -2,6 +2,7 @@
 
 The watcher makes it at once. If that died with the run, the next run makes it late. It leaves out
 what has changed since both the watcher's last beat and the run's lease: see `intercept/leases.c`.
+If the machine was lost too, the watcher's last *inspection* says what strangers had changed before.
 """
 
 import os
@@ -20,6 +21,7 @@ from tessel.undo.records import Head, Kind, Look, Record, changed_paths
 from tessel.undo.rewinding import Node, Rewound
 
 BEAT_SECONDS = 1.0
+_INSPECTION = "inspection"
 _TICK_NS = 20_000_000  # File systems' clocks are this coarse.
 _MOST_HASHED_BYTES, _LARGEST_HASHED = 256 << 20, 16 << 20
 
@@ -86,10 +88,30 @@ def save(run: LoggedRun, seal: Seal) -> None:
     files.store(f"{run.folder}/seal", asdict(seal))
 
 
+def inspect(run: LoggedRun) -> None:
+    """Write down which of a live run's paths strangers have changed. Only its machine can tell."""
+    (clock := Path(run.folder, "clock")).touch()
+    began_ns, model = lstat(clock).st_mtime_ns, Rewound(run.records(), is_copy=False)
+    paths = {path for node in model.nodes for path, _ in subjects(node)} | set(model.coming())
+    foreign = observer.changed_by_others(run.folder, paths)
+    foreign = observer.changed_by_others(run.folder, foreign)  # A write may have been ending.
+    files.store(f"{run.folder}/{_INSPECTION}", [began_ns, foreign])
+
+
+def last_active_ns(run: LoggedRun) -> int:
+    """Return a time after which neither a run nor its watcher is known to have changed a file."""
+    sealed = files.status_of(f"{run.folder}/seal")
+    return sealed.st_mtime_ns if sealed else max(_last_beat(run), run.log[Head.LEASE])
+
+
 def make(run: LoggedRun) -> Seal:
     ended = files.status_of(f"{run.folder}/ended")
-    end = ended.st_mtime_ns if ended else max(_last_beat(run), run.log[Head.LEASE])
+    own_until = end = ended.st_mtime_ns if ended else max(_last_beat(run), run.log[Head.LEASE])
+    foreign = set[str]()
     if has_lost_writes := run.entry.cache != machines.cache_of(run.folder):
+        inspected_ns, others = files.load(f"{run.folder}/{_INSPECTION}") or (0, ())
+        own_until = min(end, max(inspected_ns, run.entry.began_ns, run.log[Head.LEASE]))
+        foreign.update(map(run.relocate, others))
         asides.log_unrecorded(run)
     restored = asides.put_back(run)
     seal = Seal(run.index.directory, run.index.folder, end, run.log.whole_bytes())
@@ -106,14 +128,13 @@ def make(run: LoggedRun) -> Seal:
         changed = status.st_mtime_ns if run.is_copy else status.st_ctime_ns
         with suppress(OSError):
             changed -= lead_of(run.store_near(path)) if status.st_dev != device else 0
-        return changed > end
+        return changed > own_until
 
     model = Rewound(records, is_copy=run.is_copy)
     found = {node: subjects(node) for node in model.nodes}
     paths = {path for pairs in found.values() for path, _ in pairs} | set(model.coming())
     is_known = not (has_lost_writes or run.is_copy)
-    asked = sorted(paths - restored)  # Folders first: a question about a file makes its own known.
-    foreign = set(observer.changed_by_others(run.folder, asked) if is_known else ())
+    foreign.update(observer.changed_by_others(run.folder, paths - restored) if is_known else ())
     seal.removed = [path for path in foreign if not files.exists(path)]
     seal.vacant = [e.path for e in records if e.kind == Kind.NEW and not files.exists(e.path)]
     for node, pairs in found.items():

@@ -1,7 +1,8 @@
 """The process that outlives a run, to seal it.
 
 Until then it syncs the log once a beat, makes room when a disk fills, and ends the run if one on
-another machine has taken the job. It is started with no `site`, so this package needs no other.
+another machine has taken the job. It also leaves what is needed should it die with the run: see
+`seals.inspect` and `flags.mark`. It is started with no `site`, so this package needs no other.
 """
 
 import fcntl
@@ -14,11 +15,12 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from tessel.undo import files, machines, room, seals, side_files, survivors, tidying
+from tessel.undo import files, flags, machines, room, seals, side_files, survivors, tidying
 from tessel.undo.jobs import Index, LoggedRun, try_lock
 from tessel.undo.records import Head
 
 _POLL_SECONDS = 0.1
+_REST_FOR_WORK = 20  # Inspections take at most this part of a core.
 _MAIN = f"import sys; sys.path.append(sys.argv[1]); import {__name__} as w; w.watch(*sys.argv[2:])"
 #: A batch system sends these to all of a job's processes, some time before it kills them.
 _IGNORED = signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2
@@ -51,6 +53,7 @@ def watch(folder: str, number: str, held: str) -> None:
         threading.Thread(
             target=_await_end, args=(run, alive.fileno(), has_gone), daemon=True
         ).start()
+        (inspector := threading.Thread(target=_inspect, args=(run, has_gone), daemon=True)).start()
         next_beat = 0.0
         while not has_gone.wait(_POLL_SECONDS):
             if not files.exists(run.log.file):
@@ -61,7 +64,18 @@ def watch(folder: str, number: str, held: str) -> None:
                 next_beat = time.monotonic() + seals.BEAT_SECONDS
                 with suppress(OSError):
                     _beat(run)
+        inspector.join()
         _seal(run)
+
+
+def _inspect(run: LoggedRun, has_gone: threading.Event) -> None:
+    rest = seals.BEAT_SECONDS
+    while not has_gone.wait(rest):
+        began = time.thread_time()
+        with suppress(OSError):
+            flags.mark(run)
+            seals.inspect(run)
+        rest = max(seals.BEAT_SECONDS, _REST_FOR_WORK * (time.thread_time() - began))
 
 
 def _await_end(run: LoggedRun, alive: int, has_gone: threading.Event) -> None:
@@ -90,6 +104,7 @@ def _seal(run: LoggedRun) -> None:
     index = Index.load(run.index.folder)
     if not index or index.id != run.index.id or index.is_finished:
         return
+    flags.mark(run)
     tidying.sweep(run)
     seal = seals.make(run)
     if not index.is_resumable:

@@ -88,6 +88,10 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     program: str = ""
     twins: list[bytes] = []  #: If this only says that the task linked a file: all its names.
     keeps_time: bool = False  #: Whether one of the task's outputs has `time_ns`.
+    #: These two come with no name. Folders whose times the task may have read: each with that
+    #: time, and whether it counts. And the random tokens that are in its files' names.
+    folders: list[tuple[bytes, int, bool]] = []
+    draws: list[str] = []
 
     @property
     def is_listing(self) -> bool:

@@ -227,6 +227,15 @@ class Checker:
         path, ticket = read.path, report.ticket
         if read.twins:
             return None
+        if read.folders or read.draws:
+            self._past.saw_draws(read.draws)
+            for name, time_ns, counts in read.folders:
+                self._past.saw_time(time_ns)
+                if report.floor < 0 and self._past.is_redated(
+                    path_of(name), time_ns, counts=counts
+                ):
+                    return Stale(path_of(name), False, Cause.RESUME, [])
+            return None
         if read.program and read.name:
             return Stale(path, False, Cause.OPENED, [])
         if read.locks is not None:

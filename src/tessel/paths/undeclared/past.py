@@ -250,6 +250,18 @@ class Past:
         began = self._link.ready().notes.get(_BEGAN)
         return began is not None and then_ns >= int(began) and now_ns in this_run()
 
+    def is_redated(self, folder: str, then_ns: int, *, counts: bool) -> bool:
+        """Whether an earlier run's task is to run again for the time that it found a folder at."""
+        if not (status := sights.status_of(folder)) or status.st_mtime_ns == then_ns:
+            return False
+        if self.is_written_in_each_run(then_ns, status.st_mtime_ns):
+            return False
+        return self._disk.run.folder_times.is_outdated(folder, is_sure=counts)
+
+    def saw_draws(self, tokens: list[str]) -> None:
+        for token in tokens:
+            self._disk.run.saw_draw(token)
+
     def is_first_write(self, path: str, ticket: int) -> bool:
         """Whether a task's declared write replaces what is on disk, and not another task's."""
         return self._table.above(path) == [path] and self._table.entries[path].first == ticket

@@ -1,7 +1,8 @@
 """Running a script again in the same command, on a stopped run's files. See `undo.analyses`.
 
 Standard output must be that of one run. So what the first go prints after it has missed such a file
-is held back, and the second go leaves out what was shown before that.
+is held back, and the second go leaves out what was shown before that. Its standard error is held
+back from the start, since Tessel's own lines there would upset such a count.
 """
 
 import os
@@ -10,7 +11,10 @@ import sys
 import time
 from collections.abc import Callable
 from posix import execve  # The one in `os` gets wrapped.
-from typing import NoReturn
+from typing import TYPE_CHECKING, NoReturn
+
+if TYPE_CHECKING:  # This module comes before the slow imports.
+    from tessel.system.held_errors import HeldErrors
 
 _SHOWN = "TESSEL_SECOND_GO"  # How many lines were shown, and how many bytes of the next.
 _LONGEST_HOLD_SECONDS = 20.0  # Then the output is shown, and an analysis is asked about.
@@ -37,6 +41,7 @@ class Draft:
     def __init__(self, has_missed: Callable[[], bool | None]) -> None:
         self._has_missed, self._input = has_missed, _place_in_input()
         self._held, self._held_at = bytearray(), 0.0
+        self._errors: HeldErrors | None = None
         self._lines, self._bytes = _shown or (0, 0)
         self.may_repeat = bool(_start) and self._input is not None and has_missed() is not None
 
@@ -44,6 +49,10 @@ class Draft:
     def is_needed(self) -> bool:
         """Whether all output has to go through `sift`."""
         return self.may_repeat or bool(_shown and (self._lines or self._bytes))
+
+    def hold_errors(self, start: Callable[[], "HeldErrors"]) -> None:
+        if self.may_repeat and not _shown:
+            self._errors, self._quiet_at = start(), time.monotonic()
 
     def sift(self, data: bytearray) -> bytearray:
         """Take what has been printed, and return what is to be shown now."""
@@ -54,11 +63,13 @@ class Draft:
         if not self._held:
             self._held_at = time.monotonic()
         self._held += data
+        self._tend_errors()
         if self.may_repeat and self._held:
             has_missed = self._has_missed()
             if has_missed and time.monotonic() - self._held_at < _LONGEST_HOLD_SECONDS:
                 return bytearray()
             self.may_repeat = has_missed is False
+        self._tend_errors()
         data, self._held = self._held, bytearray()
         self._lines += data.count(b"\n")
         self._bytes = len(data.rpartition(b"\n")[2]) + self._bytes * (b"\n" not in data)
@@ -67,16 +78,31 @@ class Draft:
     def give_up(self) -> None:
         """Something is about to be printed that does not come through here."""
         self.may_repeat, self._lines, self._bytes = False, 0, 0
+        self._tend_errors()
 
     def can_repeat(self) -> bool:
         return self.may_repeat and _place_in_input() == self._input
 
     def repeat(self) -> NoReturn:
         assert _start
+        if self._errors:
+            self._errors.end(is_shown=False)
         os.chdir(_start[0])
         os.umask(_start[2])
         variables = _start[1] | {_SHOWN.encode(): b"%d %d" % (self._lines, self._bytes)}
         execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], variables)
+
+    def _tend_errors(self) -> None:
+        if not self._errors:
+            return
+        if not self._errors.has_any():
+            self._quiet_at = time.monotonic()
+        elif self.may_repeat:
+            is_late = time.monotonic() - self._quiet_at >= _LONGEST_HOLD_SECONDS
+            self.may_repeat = not is_late and self._has_missed() is not None
+        if not self.may_repeat:
+            errors, self._errors = self._errors, None
+            errors.end(is_shown=True)
 
     def _unshown(self, data: bytearray) -> bytearray:
         *lines, rest = data.split(b"\n", self._lines)

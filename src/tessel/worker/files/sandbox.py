@@ -21,6 +21,7 @@ from tessel.worker.files.footprint import UNLINKED, How, Kind
 from tessel.worker.files.layout import FileFault, Layout
 from tessel.worker.files.new_folders import NewFolders
 from tessel.worker.files.open_files import OpenFiles
+from tessel.worker.files.remarks import Remarks
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.statuses import LOCKED_SHARED
 from tessel.worker.files.table import (
@@ -66,6 +67,7 @@ class Sandbox:
         LATE_WRITES.logs = self._open_files.logs
         self._disk = DiskFaults(self.view.root)
         self.undeclared = Undeclared(self.view, self._shelf.places)
+        self._remarks = Remarks(self.view)
         self._notes: Notes = []
         self._layout: Layout | None = None
         self._old_reads: list[Read] = []
@@ -262,6 +264,8 @@ class Sandbox:
         files = (entry.found for entry in entries.values() if entry.found)
         asked = {file.mtime_ns for file in files if statuses.asking([file.inode])}
         statuses.sources, statuses.kept = passing | asked, set()
+        declared = layout.uses if layout else []
+        self.undeclared.add_reads(self._remarks.on_folders(declared, entries))
         twins = []
         if state & NOTED and self._table.paths_with(inodes.LINKED):
             outputs = [use.real for use in layout.uses if use.mode & tree.WRITE] if layout else []
@@ -282,6 +286,7 @@ class Sandbox:
             )
             left = [path for path, (mode, _) in self._collector.left.items() if mode]
             self.undeclared.add_reads(list(self._new_folders.reads(left, self._table)))
+        self.undeclared.add_reads(self._remarks.on_names(declared, entries))
         self._is_tidy = not (layout or self.view.given) or self.view.mirror.is_empty()
         if entries or not self._is_tidy or self._open_files.logs:
             self._hand_over(call, entries or dict(self._table.entries()), failed)

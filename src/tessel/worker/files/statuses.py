@@ -16,6 +16,7 @@ from tessel.intercept.preload import LIBRARY
 from tessel.worker.files.table import HAS_UNTRACED, Table
 
 LOCKED_SHARED = "k"  #: An event: a traced program has locked one of the store's files.
+_OF_FOLDER = 4  # Compiled code has got its status.
 _FIELDS = "st_mtime", "st_mtime_ns", "st_ctime", "st_ctime_ns"
 _OF_ALL_FIELDS = "__iter__", "__repr__", "__reduce__", "__eq__", "__ne__", "__hash__"
 #: These only ask whether what they have loaded is out of date.
@@ -40,9 +41,15 @@ class Statuses:
 
     def asking(self, inodes: Iterable[int]) -> Asking:
         """Say whether the call has read the time of any of these files."""
-        asked = (self._ask(inode, 0) for inode in inodes if inode)
+        asked = (self._ask(inode, 0) & Asking.SURE for inode in inodes if inode)
         most = max(asked, default=0) if self._library.tessel_view_has_asked() else 0
         return Asking(most or bool(self._table.state[0] & HAS_UNTRACED))
+
+    def asking_of_folder(self, inode: int) -> Asking:
+        return self.asking([inode]) or Asking(bool(inode and self._ask(inode, 0) & _OF_FOLDER))
+
+    def has_asked(self) -> bool:
+        return bool(self._library.tessel_view_has_asked() or self._table.state[0] & HAS_UNTRACED)
 
     def keeps(self, when: int, changed_ns: int) -> bool:
         """Take an output's times, and say whether the first is one of `sources`."""

@@ -1,0 +1,55 @@
+"""Whether a done task that asked for a folder's time would now be told another.
+
+A folder's time changes with each name that the job makes there, and again with the undo. An
+uninterrupted run would not have seen that, so only a stranger's change counts.
+"""
+
+import os
+from functools import cached_property
+
+from tessel.intercept import observer
+from tessel.undo import files, seals
+from tessel.undo.choices import Notify
+from tessel.undo.jobs import LoggedRun
+from tessel.undo.records import changed_paths
+
+_MOST_NAMED = 3
+_LIST = "folders"  # A run's: those that it changed, and those of them that a stranger did later.
+
+
+def note_before_undo(run: LoggedRun) -> None:
+    if not files.exists(run.log.file):
+        return
+    paths, end = changed_paths(run.records()), seals.last_active_ns(run)
+    own = sorted(
+        filter(files.is_folder, {*paths, *map(os.path.dirname, paths), run.index.directory})
+    )
+    later = [path for path in own if (each := files.status_of(path)) and each.st_ctime_ns > end]
+    run.note(_LIST, [own, later])
+
+
+class FolderTimes:
+    def __init__(self, run: LoggedRun, notify: Notify) -> None:
+        self._run, self._notify, self._told = run, notify, set[str]()
+
+    def is_outdated(self, folder: str, *, is_sure: bool) -> bool:
+        """Take one that has another time than a done task found, and whether that has read it."""
+        if folder in self._own:
+            return False
+        if not (is_sure or folder in self._told) and len(self._told) < _MOST_NAMED:
+            self._told.add(folder)
+            self._notify(
+                f"{folder} has another time than when a done task's program looked at it. The task"
+                " is skipped. If its result depends on that time, add --fresh"
+            )
+        return is_sure
+
+    @cached_property
+    def _own(self) -> set[str]:
+        own, others = set[str](), set[str]()
+        with observer.paused():
+            for run in self._run.index.logged():
+                for changed, later in run.noted(_LIST):
+                    own.update(map(run.relocate, changed))
+                    others.update(map(run.relocate, later))
+        return own - others
