@@ -29,7 +29,20 @@ Stopping the job at each of these refused every server that keeps a log. They no
 | A file, during a call, by a helper whose wait has a timeout | Stops if the attempt that retires lacks it. An addition is appended instead. | The next attempt would not wake that helper. Making the file anyway would be wrong if the stale attempt had asked for it. |
 | A polling call's small new file | Puts it on disk if the call is the oldest, and a thread has looked for it. | The call is waiting for that thread. |
 
-Suspecting every helper would refuse a stale call whose Zarr store gets another name, so only those with timers count.
+## A helper that something else wakes
 
-**What is left.** A helper that something outside the job wakes during a call is taken to work for that call. So is a timer's write to a path that the call's
-last attempt writes too. A write after the job never happens, and a program that is let off gets a notice for that.
+At first only helpers with timers counted, and only at paths that the last attempt did not write. A client, a named pipe or a signal can wake one too.
+
+| Option | Verdict |
+| --- | --- |
+| A new worker after each task that leaves a helper | That kills the helper before it writes, and tqdm or Zarr would need one for each call. |
+| Suspect every helper's write | Refuses each stale call that writes through Zarr. |
+| **Suspect all helpers' writes in a call during which an exposed thread has woken** | Chosen. |
+
+A thread is *exposed* unless it waits, with no timeout, only for a lock, a child, an unnamed pipe or a pair of sockets. Its count of context switches says whether it woke.
+Helpers are marked by an I/O priority, which their own threads and programs inherit. That replaced a list of 128 ids, which missed those.
+A suspect write of an attempt that does not retire is let off only if the last attempt leaves the same bytes. The worker tells of one within 50 ms, since it may be killed during the call.
+
+**Worse.** A stale call is refused if it asks a listening server to write a file, or if tqdm's monitor wakes while Zarr writes for it.
+
+**What is left.** A helper dies with its worker, as at the job's end, so what it would have written later never happens. A program that is let off gets a notice for that.

@@ -5,6 +5,7 @@ import re
 import pytest
 
 from tests.promises.snippets import run
+from tests.support.clusters import running_cluster
 from tests.support.scripts import write_files
 
 
@@ -284,6 +285,13 @@ def test_a_helper_adds_to_its_log_after_its_task(cluster, tmp_path, command):
     assert (outcome.status, outcome.files["log"][1]) == (0, b"1\n2\n"), str(outcome)
 
 
+LOOP = """
+import asyncio, pathlib, threading
+loop = asyncio.new_event_loop()
+threading.Thread(target=loop.run_forever, daemon=True).start()
+def save(name):
+    asyncio.run_coroutine_threadsafe(asyncio.to_thread(pathlib.Path(name).touch), loop).result()
+"""
 SERVER = """
 import subprocess
 server = None
@@ -350,6 +358,92 @@ def test_a_timers_write_is_not_lost_with_a_call_that_runs_again(cluster, tmp_pat
         assert (outcome.stdout, outcome.files["notes"][1]) == ("False\n", b"late"), str(outcome)
     else:
         assert outcome.status and "saver running, which wrote notes" in outcome.stderr, str(outcome)
+
+
+@pytest.mark.parametrize(
+    ("deed", "own", "mode"),
+    [
+        ("note('w')", "assert note", "str"),
+        (
+            "(other := threading.Thread(target=note, args='w')).start(), other.join()",
+            "assert note",
+            "str",
+        ),
+        ("os.system('(echo late > notes); true')", "assert note", "str"),
+        ("note('a')", "note('a')", "str"),
+        ("note('a')", "note('a')", "tessel.ReadWriteFile"),
+    ],
+    ids=["itself", "thread", "program", "shared", "declared"],
+)
+def test_a_helper_that_is_woken_from_outside_loses_no_write(tmp_path, deed, own, mode):
+    """The script's thread wakes it, during an attempt that finds a folder too early."""
+    body = f"""
+        import threading
+
+        def note(mode):
+            with open("notes", mode) as file:
+                file.write("late")
+
+        def save(gate):
+            open(gate).read()
+            {deed}
+
+        @task(timeout=60)  # It gets a unit of its own, and each worker gets one.
+        def start(gates):
+            os.mkfifo(gate := f"{{gates}}/{{os.getpid()}}")
+            threading.Thread(target=save, args=[gate], name="saver", daemon=True).start()
+            while len(os.listdir(gates)) < 2:
+                time.sleep(0.01)
+
+        @task
+        def member(marks, path: {mode}):
+            for each in threading.enumerate():
+                if each.name == "saver" and "met" not in os.listdir(marks):
+                    os.symlink(f"../gates/{{os.getpid()}}", f"{{marks}}/met"), each.join()
+            {own}
+            while len(os.listdir(marks)) < 2:
+                time.sleep(0.01)
+            return os.path.exists("input")
+
+        def wake():
+            while not os.path.exists("marks/met"):
+                time.sleep(0.01)
+            open("marks/met", "w").close()
+
+        os.mkdir(marks := tessel.untracked(os.path.abspath("marks")))
+        os.mkdir(tessel.untracked("gates")), open("notes", "w").close()
+        tessel.sync([start("gates"), start("gates")])
+        threading.Thread(target=wake).start()
+        member(marks, "notes")
+        os.mkdir("input"), os.mkdir("marks/changed")
+    """
+    with running_cluster(tmp_path / "cluster", nodes=2, slots=1) as cluster:
+        outcome = run(cluster.runner, tmp_path / "work", body)
+    assert outcome.status and "saver running, which wrote notes" in outcome.stderr, str(outcome)
+
+
+def test_a_call_that_asks_a_pool_or_a_loop_to_write_can_run_again(tmp_path):
+    write_files(tmp_path / "work", {"site-packages/service.py": LOOP})
+    body = """
+        sys.path.append(os.path.abspath("site-packages"))
+
+        @task(timeout=60)
+        def member(gate):
+            import service
+            open(f"{gate}/{os.getpid()}", "w").close()
+            while len(os.listdir(gate)) < 2:
+                time.sleep(0.01)
+            service.save(f"found-{os.path.exists('input')}")
+
+        os.mkdir(tessel.untracked("both")), os.mkdir(tessel.untracked("gate"))
+        tessel.sync([member("both"), member("both")])
+        member("gate")
+        os.mkdir("input"), os.mkdir("gate/open")
+    """
+    with running_cluster(tmp_path / "cluster", nodes=2, slots=1) as cluster:
+        outcome = run(cluster.runner, tmp_path / "work", body)
+    assert outcome.status == 0 and "runs again" in outcome.stderr, str(outcome)
+    assert "found-True" not in outcome.files
 
 
 def test_a_program_that_computes_for_ever_is_let_off(cluster, tmp_path):

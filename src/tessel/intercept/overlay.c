@@ -45,6 +45,7 @@ static int make_parents(char *path) {
 static int take_over(Place *place, unsigned flags) {
     if (place->side == OUTSIDE)
         return 0;
+    note_writer(place->name);
     if (place->flags & APPENDED) /* It is no longer only added to. */
         flags |= READ;
     if (!(place->flags & DECLARED))
@@ -194,6 +195,8 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
         return fail(EACCES);
     if (is_file && place->flags & DECLARED && flags & O_ACCMODE)
         note_quietly(OPENED, place->name);
+    if (is_file && flags & O_ACCMODE)
+        note_writer(place->name);
     unsigned use = !is_file ? LOOKED : only_appends(flags) ? APPENDED : READ;
     if (is_file && place->side == PRIVATE && flags & O_TRUNC)
         return is_borrowed(place) ? copy_up(place, 0) : take_over(place, 0);

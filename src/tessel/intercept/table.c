@@ -12,7 +12,7 @@
 #include <sys/mman.h>
 
 enum { BUCKETS = 1 << 16, TABLE_BYTES = 1 << 27, SIGNALS_KEPT = 1 << 16 };
-enum { TIMED = 128, BY_TIMED = 'T' }; /* A count and an event; see `tessel.worker.late_writes`. */
+enum { BY_HELPER = 'T', BY_CALL = 'W' }; /* Events; see `tessel.worker.late_writes`. */
 
 typedef struct {
     uint32_t next, bytes, flags, mode;
@@ -32,7 +32,7 @@ typedef struct {
     uint32_t usual;      /* The permissions of a new file, by the script's umask. */
     int32_t wants;       /* See `stand_ins.c`. */
     uint32_t polls;      /* Repeated listings, and looks at what is missing. */
-    pid_t timed[TIMED];  /* Helpers' threads that a timer may wake, up to the first 0. */
+    uint32_t helpers;    /* If not 0, the I/O priority that marks helpers and all that they start. */
     uint32_t denials;    /* See `locks.c`. */
     uint32_t home;       /* The worker's; see `home`. */
     uint32_t outings;    /* Whether the unit has connected, or changed an untracked path. */
@@ -113,15 +113,18 @@ void each_flagged(void (*visit)(const char *name, unsigned flags, void *context)
 
 static int64_t nanoseconds(struct timespec time) { return time.tv_sec * 1000000000 + time.tv_nsec; }
 
-/* The first status that is `found` stays. */
-static bool is_timed(void) {
-    pid_t own = subject ?: KERNEL(gettid), parent = KERNEL(getppid);
-    for (int at = 0; at < TIMED && table->timed[at]; at++)
-        if (table->timed[at] == own || table->timed[at] == parent)
-            return true;
-    return false;
+void note_writer(const char *name) {
+    if (!table->helpers)
+        return;
+    int error = errno, mark = KERNEL(ioprio_get, 1, subject);
+    errno = error;
+    if (mark < 0 || (uint32_t)mark == table->helpers)
+        count_event(BY_HELPER, name);
+    else
+        note_quietly(BY_CALL, name);
 }
 
+/* The first status that is `found` stays. */
 void add_flags(const char *name, unsigned flags, const struct stat *found) {
     Entry *entry = find_or_add(name);
     if (!entry)
@@ -138,8 +141,6 @@ void add_flags(const char *name, unsigned flags, const struct stat *found) {
     }
     if (before & flags & (entry->mode ? LISTED : LOOKED | READ))
         table->polls++;
-    if (flags & WRITTEN && *table->timed && is_timed())
-        count_event(BY_TIMED, name);
     bool is_news = flags & (APPENDED | STOOD_IN | REOPENED) || (flags & USES && !(before & DECLARED));
     SET(table->state, is_news ? TOUCHED | NOTED : TOUCHED);
 }

@@ -38,9 +38,10 @@ class Small(Message):
 
 class Late(IntEnum):
     ADDED = 0  #: A helper has added to a log.
-    TIMED = 1  #: One with a timer has written the file during the call. Any data were added.
+    DURING = 1  #: One has changed the path during the call, perhaps unasked. Any data were added.
     SIGNAL = 2  #: The running call has made the file, and is polling.
     LOST = 3  #: A helper has written it, and no call can take that.
+    UNBOUND = 4  #: A helper has died for want of a global, which is named in place of a path.
 
 
 class LateWrite(Message):
@@ -53,6 +54,9 @@ class LateWrite(Message):
     helper: str
     starter: int  #: The ticket of the call that left that running,
     call: str = ""  #: which the master describes.
+    attempt: int = 0  #: A number that this attempt's ticket has too.
+    #: Of what the attempt left there. 0 if it changed nothing, and None if that says too little.
+    digest: int | None = None
 
 
 class Loan(Record):

@@ -92,6 +92,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     #: time, and whether it counts. And the random tokens that are in its files' names.
     folders: list[tuple[bytes, int, bool]] = []
     draws: list[str] = []
+    attempt: int = 0  #: If this only says that a helper wrote meanwhile; see `LateWrite`.
 
     @property
     def is_listing(self) -> bool:
@@ -120,6 +121,10 @@ class Write(msgspec.Struct, array_like=True, gc=False):
     found_mode: int | None = None
     locks: list[Lock] = []  #: Of a given file: those that the script held at the call.
     expires: bool = False  #: Of what is given: see `flags_at_look` in `intercept/paths.c`.
+
+    @property
+    def digest(self) -> int:
+        return xxhash.xxh3_64_intdigest(encode((self.deed, self.sight)))
 
     @property
     def path(self) -> str:

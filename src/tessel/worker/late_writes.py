@@ -1,8 +1,8 @@
 """Writes that cannot wait for a call's ticket, and so go straight to the script.
 
-While a call runs, a helper's new files are that call's. But if a timer may have woken it, the
-next attempt would not make them again, so the script is told. So it is of what a helper adds to a
-log, of any other write between units, and of a polling call's files, which it may be waiting for.
+While a call runs, a helper's new files are that call's. But if something else may have woken it,
+the next attempt would not make them again, so the script is told. So it is of what a helper adds to
+a log, of any other write between units, and of a polling call's files, which it may be waiting for.
 """
 
 import os
@@ -11,15 +11,18 @@ import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from stat import S_ISREG
 
 from tessel.protocol.files import Late, LateWrite
 from tessel.trees.sights import SMALL_FILE_BYTES
+from tessel.values.uses import Deed, Uses
+from tessel.worker import waking
 from tessel.worker.files.footprint import How
 from tessel.worker.files.open_files import Log
-from tessel.worker.files.table import DECLARED, REMOVED, WRITTEN, Entry
+from tessel.worker.files.table import BY_CALL, BY_HELPER, DECLARED, REMOVED, WRITTEN, Entry
 from tessel.worker.files.view import View
-from tessel.worker.processes import has_timer, is_running, open_for_writing, threads_of
+from tessel.worker.processes import is_running, open_for_writing, threads_of
 
 _POLL_SECONDS = 0.05
 #: A call's files are offered once it has polled in so many of those, and then ever more rarely.
@@ -48,7 +51,9 @@ class LateWrites:
         self._programs: set[int] = set()
         self._followed: list[_Followed] = []
         self._sent: dict[str, int] = {}  # Sizes, of files that were opened between units.
-        self._ticket = self._polls = self._polling = 0
+        self._exposed: dict[str, object] = {}  # Threads that others can wake, with their `pulse`.
+        self._told: set[str] = set()  # What the running call's helpers have written.
+        self._ticket = self._attempt = self._polls = self._polling = 0
         self._is_idle = self._offers = False
 
     def watch(self, view: View, name: str, number: int, *, is_program: bool) -> None:
@@ -67,13 +72,34 @@ class LateWrites:
         if self._view and self._helpers:
             with self._lock, self._view.table:
                 self._send_additions()
-                self._view.table.set_timed(self._timed())
+                self._ticket = ticket
+                self._mark_helpers(self._view)
         self._ticket, self._polling = ticket, 0
 
-    def hand_over(self, path: str, private: str, start: int | None, *, is_timed: bool) -> None:
-        """A call's ticket gets a file, or what was added to it from `start` on."""
-        if is_timed:
-            self._tell(Late.TIMED, path, b"" if start is None else _read(private, start))
+    def end_call(self, uses: Uses | None, is_declared: Callable[[str], bool]) -> int:
+        """Return a number for the attempt, if the script has to know whether this one retires."""
+        if not (self._view and self._exposed):
+            return 0
+        with self._lock:
+            has_woken, self._exposed = self._has_woken(), {}
+        if not has_woken:
+            return 0
+        held, table = {log.path for log in self.logs}, self._view.table  # No event says who writes.
+        paths, shared = (held.union(table.paths_with(event)) for event in (BY_HELPER, BY_CALL))
+        writes = {write.path: at for at, write in enumerate(uses.writes)} if uses else {}
+        for path in paths:
+            if not uses or (at := writes.get(path)) is None:
+                self._tell(Late.DURING, path, digest=None if is_declared(path) else 0)
+            elif (write := uses.writes[at]).deed is not Deed.APPEND:
+                self._tell(Late.DURING, path, digest=write.digest)
+            else:
+                is_its = path not in shared and write.sight.size <= SMALL_FILE_BYTES
+                item = uses.content(at).item("") if is_its else None
+                self._tell(Late.DURING, path, bytes(item[1]) if item else b"")
+        return self._attempt * bool(paths)
+
+    def hand_over(self, path: str, private: str) -> None:
+        """A call's ticket gets a file."""
         is_own = any(log.path == path for log in self.logs)
         if self._programs and not is_own and self._is_held(status := os.lstat(private)):
             descriptor = os.open(private, os.O_RDONLY)
@@ -85,8 +111,8 @@ class LateWrites:
             with self._lock, self._view.table:
                 self._check(self._view)
                 if self._sent:
-                    for path, size in self._sent.items():
-                        self.hand_over(path, self._view.root + path, size, is_timed=False)
+                    for path in self._sent:
+                        self.hand_over(path, self._view.root + path)
                     self._view.mirror.clear()
                     self._view.clear()
                 self._is_idle, self._sent = False, {}
@@ -104,7 +130,15 @@ class LateWrites:
     def _start(self, view: View) -> None:
         if self._view is None:
             self._view = view
+            threading.excepthook = partial(self._on_exception, threading.excepthook)
             threading.Thread(target=self._run, args=[view], name="tessel", daemon=True).start()
+
+    def _on_exception(self, usual: Callable[..., object], end: threading.ExceptHookArgs) -> None:
+        """A worker has only the globals that its latest task uses."""
+        is_helper = end.thread is not None and end.thread.native_id in self._helpers
+        if is_helper and isinstance(end.exc_value, NameError) and end.exc_value.name:
+            self._tell(Late.UNBOUND, end.exc_value.name)
+        usual(end)
 
     def _run(self, view: View) -> None:
         with view.table:
@@ -114,6 +148,10 @@ class LateWrites:
                     self._check(view)
 
     def _check(self, view: View) -> None:
+        if not self._is_idle and self._has_woken():  # The worker may be killed during the call.
+            for path in set(view.table.paths_with(BY_HELPER)) - self._told:
+                self._told.add(path)
+                self._tell(Late.DURING, path)
         if self._is_idle:
             self._send_additions()
             self._send_idle_writes(view)
@@ -158,10 +196,11 @@ class LateWrites:
         for at in range(start, end, SMALL_FILE_BYTES):
             self._tell(Late.ADDED, path, _read(place, at)[: end - at])
 
-    def _tell(self, how: Late, path: str, data: bytes = b"") -> None:
+    def _tell(self, how: Late, path: str, data: bytes = b"", digest: int | None = None) -> None:
         name, starter = next(reversed(self._helpers.values()), ("", self._ticket))
         starter = self._ticket if how is Late.SIGNAL else starter
-        self.send(LateWrite(how, self._ticket, os.fsencode(path), data, name, starter))
+        fields = how, self._ticket, os.fsencode(path), data, name, starter
+        self.send(LateWrite(*fields, attempt=self._attempt, digest=digest))
 
     def _is_held(self, status: os.stat_result) -> bool:
         for link, _ in (each for pid in self._programs for each in open_for_writing(pid)):
@@ -170,15 +209,21 @@ class LateWrites:
                     return True
         return False
 
-    def _timed(self) -> list[int]:
-        """A timer of any of a program's threads or children may wake the others."""
+    def _has_woken(self) -> bool:
+        """A thread that has may have woken any other helper."""
+        return any(waking.pulse(each) != pulse for each, pulse in self._exposed.items())
+
+    def _mark_helpers(self, view: View) -> None:
         for number in [each for each in self._helpers if not is_running(each)][:-1]:
             del self._helpers[number]
         self._programs &= self._helpers.keys()
-        groups = [[*threads_of(pid)] for pid in self._programs]
-        groups += ([f"/proc/self/task/{each}"] for each in self._helpers.keys() - self._programs)
-        timed = (each for group in groups if any(map(has_timer, group)) for each in group)
-        return [int(os.path.basename(each)) for each in timed]
+        threads = [each for pid in self._programs for each in threads_of(pid)]
+        threads += (f"/proc/self/task/{each}" for each in self._helpers.keys() - self._programs)
+        # A wait for Python's lock has a timeout too. The first look gives a thread that lock.
+        exposed = [each for each in threads if waking.is_exposed(each) and waking.is_exposed(each)]
+        self._exposed = {each: waking.pulse(each) for each in exposed}
+        self._told, self._attempt = set(), 1 + int.from_bytes(os.urandom(7))
+        view.table.tell_writers(waking.mark(threads) if self._exposed else 0)
 
 
 def _written(view: View) -> Iterable[tuple[str, Entry]]:

@@ -10,12 +10,6 @@ _SLEEPS, _POLLS = {
     "x86_64": ({"35", "230"}, {"7": 2, "271": 2, "23": 1, "270": 1}),
     "aarch64": ({"101", "115"}, {"73": 2, "72": 1}),
 }.get(os.uname().machine, (set(), {}))
-# Those that wait, and the position of their timeout.
-_TIMEOUTS = {
-    "x86_64": {"202": 4, "23": 5, "270": 5, "271": 3, "7": 3, "232": 4, "281": 4},
-    "aarch64": {"98": 4, "72": 5, "73": 3, "22": 4},
-}.get(os.uname().machine, {})
-_NEVER = "0x0", "0xffffffff", "0xffffffffffffffff"
 _LISTENING = {"tcp": (3, "0A", 9), "tcp6": (3, "0A", 9), "unix": (3, "00010000", 6)}
 
 
@@ -43,13 +37,6 @@ def is_active(thread: str) -> bool:
     return call[0] in ("running", *_SLEEPS) or (
         call[0] in _POLLS and call[_POLLS[call[0]]] == "0x0"
     )
-
-
-def has_timer(thread: str) -> bool:
-    """The same, if only after a wait has timed out."""
-    call = read(f"{thread}/syscall").split()
-    position = _TIMEOUTS.get(call[0]) if call else None
-    return call[position] not in _NEVER if position else is_active(thread)
 
 
 def threads_of(pid: int) -> Iterator[str]:

@@ -1,9 +1,8 @@
-#: Wrong answers
-#: Something outside wakes a helper that a task left waiting, and it writes a file during a later call. The
-#: file is lost if that call has to run again. So is a timer's write to a file that the call writes too.
-#: Pass the path to `tessel.untracked`.
-#: Shows: another stdout: exit status 0
-"""It looks like a pool's thread, which writes only what the running call asks for."""
+#: Correct scripts that are refused
+#: A timer or something outside wakes a helper that a task left waiting. It writes a file during a later call
+#: that has to run again, or wants a global that only its own task has. Wait for it in the task.
+#: Shows: saver running, which wanted the global `Path`
+"""A worker has only the globals that its latest task uses."""
 
 import os
 import threading

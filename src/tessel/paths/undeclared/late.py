@@ -36,6 +36,11 @@ class LateWrites:
                     f"{_suspect(write)}, and {shown(path)} was written after that task had ended."
                     f" {_FIX}"
                 )
+            if write.how is Late.UNBOUND:
+                raise JobStopped(
+                    f"{_suspect(write)}, which wanted the global `{path}` after that task had"
+                    " ended. Join that thread in the task, or pass it all that it uses"
+                )
             if write.how is Late.SIGNAL:
                 self._signal(write, path)
             else:
@@ -71,17 +76,24 @@ class LateWrites:
         self._signals = {p: each for p, each in self._signals.items() if each[0].ticket >= settled}
         for ticket in sorted(each for each in self.waiting if each < settled):
             uses = next((task.uses for task in tasks if task.report.ticket == ticket), None)
-            own = {write.path for write in uses.writes} if uses else set()
-            for write in self.waiting.pop(ticket):
-                if (path := os.fsdecode(write.path)) not in own or write.how is Late.ADDED:
+            own = {write.path: write.digest for write in uses.writes} if uses else {}
+            last = {read.attempt for read in uses.reads} if uses else set()
+            writes = self.waiting.pop(ticket)
+            latest = {(write.attempt, write.path): write for write in writes}
+            for write in writes:
+                path = os.fsdecode(write.path)
+                is_void = write.attempt not in last and write is latest[write.attempt, write.path]
+                if write.how is Late.ADDED:
+                    self._add(write, path)
+                elif is_void and write.digest not in (0, own.get(path, 0)):
+                    if not write.data or path in own or self._table.covers(path):
+                        raise JobStopped(
+                            f"{_suspect(write)}, which wrote {shown(path)} during a later call that"
+                            f" had to run again. {_FIX}"
+                        )
                     self._add(write, path)
 
     def _add(self, write: LateWrite, path: str) -> None:
-        if not write.data:
-            raise JobStopped(
-                f"{_suspect(write)}, which wrote {shown(path)} during a later call that had to run"
-                f" again. {_FIX}"
-            )
         if os.path.isdir(os.path.dirname(path)) and not self._table.covers(path):
             with self._disk.publishing(), open(path, "ab") as file:
                 file.write(write.data)

@@ -290,6 +290,7 @@ class Sandbox:
         self._is_tidy = not (layout or self.view.given) or self.view.mirror.is_empty()
         if entries or not self._is_tidy or self._open_files.logs:
             self._hand_over(call, entries or dict(self._table.entries()), failed)
+        self.undeclared.note_helpers(self.is_declared_output)
         if passing & statuses.kept:
             self._outputs.timed[call.ticket] = True
         if entries or self._old_reads or (layout and layout.occupied):

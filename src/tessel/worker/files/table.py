@@ -23,7 +23,7 @@ FORBIDDEN, EXPIRING = STOOD_IN, CLEARED
 #: Events: a task tried to lock an undeclared file, or put another in an old file's place.
 TRIED_LOCK, REPLACED = "lr"
 ASKED_SIZE, CONTENT, FIRST_READ, READ_BY_COMPILED = "zcfN"  #: See `purposes.c`.
-BY_TIMED = "T"  #: See `set_timed`.
+BY_HELPER, BY_CALL = "TW"  #: See `tell_writers`.
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 OUT_OF_TURN, TOOK_TURN, DIVERTED = 8, 16, 16384  #: See `locks.c`.
@@ -33,7 +33,7 @@ LOST_PROGRAM, SENT_SIGNAL = 128, 256  #: See `children.c`.
 HAS_REMOVED, HAS_OWNERS, HAS_DATES = 512, 1024, 2048  #: The first, only of declared paths.
 
 _STATE, _FIRST, _END, _IS_BUSY, _IS_IN_TURN, _USUAL, _WANTS = 0, 1, 2, 6, 7, 8, 9
-_POLLS, _TIMED, _MAX_TIMED = 10, 11, 128
+_POLLS, _HELPERS = 10, 11
 _ENTRY = struct.Struct("4xIIIqqqQ")
 
 
@@ -86,14 +86,9 @@ class Table:
         """Whether a descriptor's link in /proc leads to a task's own file, even a removed one."""
         return bool(self._library.tessel_view_is_private(os.fsencode(link)))
 
-    def set_timed(self, threads: list[int]) -> None:
-        """From now on, a write by one of these or its child is an event."""
-        for at, thread in enumerate([*threads, 0][:_MAX_TIMED], _TIMED):
-            self.state[at] = thread
-
-    @property
-    def has_timed(self) -> bool:
-        return bool(self.state[_TIMED])
+    def tell_writers(self, mark: int) -> None:
+        """Unless the helpers' mark is 0, each write is from now on an event that says whose."""
+        self.state[_HELPERS] = mark
 
     @property
     def polls(self) -> int:

@@ -6,7 +6,7 @@ import os
 import re
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from stat import S_ISDIR
 from types import FrameType
 from typing import Any
@@ -27,7 +27,7 @@ from tessel.worker.files.listings import Listings
 from tessel.worker.files.read_once import READ_ONCE, orders_for, take_imports_reads
 from tessel.worker.files.retained import Retained
 from tessel.worker.files.stamps import is_own_time
-from tessel.worker.files.table import ASKED_SIZE, BY_TIMED, CONTENT, READ_BY_COMPILED, TRIED_LOCK
+from tessel.worker.files.table import ASKED_SIZE, CONTENT, READ_BY_COMPILED, TRIED_LOCK
 from tessel.worker.files.view import View
 from tessel.worker.late_writes import LATE_WRITES
 from tessel.worker.storage import Inputs
@@ -113,15 +113,13 @@ class Undeclared:
         appended, table = set(), self._view.table
         is_appender = any(read.how & How.APPENDED for read in reads.values())
         sized = set(table.paths_with(ASKED_SIZE) if is_appender else ())
-        timed = set(table.paths_with(BY_TIMED) if table.has_timed else ())
         for change in sorted(found.changes, key=_time_of):
             if (start := _start_of_addition(change, reads.get(change.path))) is not None:
                 appended.add(change.path)
                 if not start and _starts_with_mark(change.private):
                     sized.add(change.path)
             if change.kind is Kind.FILE:
-                is_timed = change.path in timed
-                LATE_WRITES.hand_over(change.path, change.private, start, is_timed=is_timed)
+                LATE_WRITES.hand_over(change.path, change.private)
             self._add_write(uses, change, start)
         above = frozenset().union(*map(with_parents, declared))
         seen: dict[str, Read] = {}
@@ -193,6 +191,11 @@ class Undeclared:
                 )
         if uses.reads or uses.writes:
             self._taken, self.is_busy = uses, True
+
+    def note_helpers(self, is_declared: Callable[[str], bool]) -> None:
+        """After `take`, if there is one."""
+        if attempt := LATE_WRITES.end_call(self._taken, is_declared):
+            self.add_reads([Read(b"", FOLDER, attempt=attempt)])
 
     def take_faults(self) -> list[str]:
         """Return what the last `take` found wrong."""
