@@ -26,7 +26,7 @@ library's call that leaves its arrays' counts as they were does not lead to a co
 Code that keeps a bare address, and counts on the script to keep the array alive, is still found only by searching. The whole search is now
 made once after each new library function. Later ones cover the script's objects, the variables of the packages that it uses, and the objects
 of the small ones. So a bare address is missed if it is in disguise, out of the search's reach, or put into an object of a large package's
-own by a function that did not do so at first. `bare_address_in_disguise.py` is the open bug.
+own by a function that did not do so at first. `limits/bare-addresses.md` says what became of that.
 
 ## Cost
 

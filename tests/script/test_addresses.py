@@ -32,15 +32,37 @@ static PyObject *own(PyObject *module, PyObject *array) {
 static PyObject *report_owned(PyObject *module, PyObject *unused) {
     return PyFloat_FromDouble(*(double *)~disguised);
 }
+static void **chain;
+
+static PyObject *bury(PyObject *module, PyObject *array) {
+    chain = PyArray_DATA((PyArrayObject *)array);
+    for (int depth = 0; depth < 9; depth++) {
+        void **block = calloc(9000, sizeof *block);
+        *block = chain;
+        chain = block;
+    }
+    Py_RETURN_NONE;
+}
+static PyObject *dig(PyObject *module, PyObject *unused) {
+    return PyFloat_FromDouble(**********(double **********)chain);
+}
 static PyMethodDef functions[] = {
+    {"bury", bury, METH_O}, {"dig", dig, METH_NOARGS},
     {"own", own, METH_O}, {"report_owned", report_owned, METH_NOARGS},
     {"attach", attach, METH_O}, {"report", report, METH_NOARGS}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "solver._core", NULL, -1, functions};
 PyMODINIT_FUNC PyInit__core(void) { return PyModule_Create(&definition); }
 """
 PACKAGE = """
+    import ctypes
     import numpy as np
-    from solver._core import attach, own, report, report_owned
+    from solver._core import attach, bury, dig, own, report, report_owned
+
+    def peek(text):
+        return ctypes.c_double.from_address(int(text, 16)).value
+
+    def follow(text):
+        return ctypes.cast(int(text, 16), ctypes.POINTER(ctypes.c_double))[0]
 
     def ask(function, keep=attach):
         keep(function())
@@ -126,6 +148,24 @@ def test_it_sees_each_write(way, check):
 @pytest.mark.parametrize("way", ["own(state[2:])", "ask(lambda: state, solver.own)"])
 def test_an_owner_may_disguise_the_address(way, check):
     check(SCRIPT.format(f"solver.{way}", "solver.report_owned()"))
+
+
+def test_the_address_may_lie_deep_in_large_blocks(check):
+    check(SCRIPT.format("solver.bury(state)", "solver.dig()"))
+
+
+@pytest.mark.parametrize(
+    "look",
+    [
+        "c_double.from_address(int(text, 16) + 8).value",
+        "(memmove(out := (c_double * 1)(), int(text, 16), 8), out[0])[1]",
+        "cast((c_void_p * 1)(*[int(text, 16)]), POINTER(POINTER(c_double)))[0][0]",
+        "solver.peek(text)",
+        "solver.follow(text)",
+    ],
+)
+def test_a_bare_address_comes_out_of_its_disguise(look, check):
+    check("from ctypes import *" + SCRIPT.format("text = hex(state.ctypes.data)", look))
 
 
 def test_no_reference_is_counted_twice(check):

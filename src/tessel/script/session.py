@@ -19,6 +19,7 @@ from tessel.launch.embedded import Embedded, kept_limit
 from tessel.launch.masters import Master
 from tessel.launch.resources import peak_memory
 from tessel.paths import Files, transaction
+from tessel.paths.hooks import unwatched
 from tessel.protocol.job_names import Wanted
 from tessel.protocol.peeks import Layer
 from tessel.protocol.script import Report, Summary
@@ -414,7 +415,7 @@ class Session(engine.Engine):
 
     def _before_fork(self) -> None:
         """A child cannot wait for anything, so it must find written objects up to date."""
-        if engine.current is not self or self._waiter is None:
+        if engine.current is not self or self._waiter is None or unwatched.depth:
             return
         with self._failures.left_unseen(), self._lock:
             if self._waiter.objects.held:

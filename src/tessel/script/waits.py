@@ -27,6 +27,7 @@ from tessel.objects.sharing.aliases import Aliases
 from tessel.paths import Files
 from tessel.protocol.script import Report
 from tessel.script import engine
+from tessel.script.addressed import Addressed
 from tessel.script.ambient.follower import Follower
 from tessel.script.calls import Caller
 from tessel.script.doubts import Doubts
@@ -75,6 +76,7 @@ class Waiter:
         )
         self.entries = entries = Entries(link, judge, output)
         self.aliases.on_objects, self.aliases.on_sync = entries.note_call, judge.objects.note_sync
+        self.addressed = Addressed(self.objects.held, self.release)
         self.ambient = Follower(output, sites, Heir(link, judge, output), link)
         self.submitter = Submitter(link, self, sites, files, output)
         replays = self.submitter.replays

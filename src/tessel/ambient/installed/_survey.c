@@ -309,7 +309,7 @@ static PyObject *follow(PyObject *module, PyObject *args) {
     for (size_t at = 0; !failed && at < given.len / sizeof(Word); at++) {
         failed = push(&spans, ((Word *)given.buf)[at]);
     }
-    for (size_t next = 0; !failed && depth--;) {
+    for (size_t next = 0; !failed && next < spans.count && depth--;) {
         for (size_t end = spans.count; !failed && next < end; next += 2) {
             const Word *at = (Word *)spans.items[next], *last = at + spans.items[next + 1];
             for (; !failed && (at = next_between(at, last, low, high)) < last; at++) {

@@ -187,10 +187,9 @@ def all_memory(objects: list[Any], more: Iterable[Span], but: Collection[str]) -
         for path, spans in _survey.libraries()
         if _package_of_library(path) not in (None, *but)
     )
-    variables = pack(span for each in found for span in unpack(each) if span[1] <= _MOST_VARIABLES)
     insides = _survey.insides(objects, ctypes.Array.__mro__[1])
-    roots = variables + insides + pack(more)
-    return _survey.copy(_survey.follow(roots, _heap_start(), _DEPTH, _MOST_WORDS))
+    roots = b"".join(found) + insides + pack(more)
+    return _survey.copy(_survey.follow(roots, _heap_start(), sys.maxsize, sys.maxsize))
 
 
 def _insides(objects: list[Any]) -> bytes:

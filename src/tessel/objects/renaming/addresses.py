@@ -8,7 +8,7 @@ accounted for, as a variable's or an ordinary object's. That is exact, wherever 
 
 Code that counts on the script to keep the array alive is looked for in memory: in the libraries'
 variables, compiled objects, the blocks that those lead to, and the script's integers. An old word
-that only looks like an address costs a wait.
+that only looks like an address costs a wait. An address in disguise is left to `numbers`.
 """
 
 import ctypes
@@ -17,6 +17,7 @@ import gc
 import itertools
 import sys
 from collections.abc import Mapping
+from types import CellType, FunctionType, GetSetDescriptorType
 from typing import Any
 
 import numpy as np
@@ -24,7 +25,7 @@ import numpy as np
 from tessel.ambient.installed import packages, surveys
 from tessel.cpython import _births, native
 from tessel.objects.containers import module_of
-from tessel.objects.renaming import _heap, _holders
+from tessel.objects.renaming import _heap, _holders, numbers
 from tessel.objects.renaming.census import census, owner_of
 from tessel.objects.renaming.memory import Block, is_array, layout_of
 from tessel.usercode.gating import kinds
@@ -34,11 +35,11 @@ from tessel.values.reducers import is_compiled_class
 
 Words = np.ndarray[Any, np.dtype[np.uint64]]
 _C_DATA: Any = ctypes.Array.__base__
+_USUAL = {*map(id, (dict, list, tuple, type, CellType, FunctionType, GetSetDescriptorType))}
 _HEADER = object.__basicsize__
 _LOWEST = 2**22  # No array lies below this.
 _OWN = __name__.partition(".")[0]
 _ACCOUNTED_FOR = _OWN, np.__name__  #: Their pointers are harmless, or are found in other ways.
-_MANY_MODULES = 40  # In a package.
 _closed_classes: set[type] = set()
 _searched_for: set[int] = set()  # The numbers of library functions in use at whole searches.
 
@@ -46,6 +47,7 @@ _searched_for: set[int] = set()  # The numbers of library functions in use at wh
 def are_kept(arrays: list[Any], members: list[object], blocks: Mapping[int, Block]) -> bool:
     """What lies inside the written `members` does not count, since it is behind their traps."""
     arrays = list(map(_outermost, arrays))
+    list(map(numbers.watch, arrays))  # A loop's variable would be one more reference.
     uncounted = list(filter(_births.take_uncounted, arrays))
     try:
         if uncounted and _are_held_by_compiled_code(uncounted, members, blocks):
@@ -98,6 +100,7 @@ def _search(arrays: list[Any], members: list[object]) -> list[Any]:
     objects = (
         _heap.unusual_objects() if is_whole else surveys.reachable(roots, closed=_closed_classes)
     )
+    objects = _those(objects, _is_unusual)
     _closed_classes.update(filter(_is_closed.__getitem__, set(map(type, objects))))
     is_numbered = any(map(_births.is_numbered, arrays))  # `ctypes` may take it to any library.
     words = _compiled_words(objects, members, {*_ACCOUNTED_FOR} if is_numbered else passed_over)
@@ -124,7 +127,7 @@ def _scope(is_whole: bool, uses: int, module_count: int) -> tuple[list[Any], set
         names
         for package, parts in modules.items()
         for names in map(packages.names_of, parts)
-        if is_whole or NAME in names or (package in used and len(parts) < _MANY_MODULES)
+        if is_whole or NAME in names or package in used
     ]
     return namespaces, {*_ACCOUNTED_FOR, *(() if is_whole else modules.keys() - used)}
 
@@ -155,13 +158,13 @@ def _borrowed(arrays: list[Any]) -> Words:
 def _integers(roots: list[Any]) -> Words:
     """Return those that anything but Tessel holds."""
     held = gc.get_referents(*surveys.reachable(roots, closed=_closed_classes))
-    numbers = np.array([n for n in _those(held, _is_integer) if 0 < n < 2**64], np.uint64)
+    plain = np.array([n for n in _those(held, _is_integer) if 0 < n < 2**64], np.uint64)
     tables = [
         a
         for a in _those(held, _is_array)
         if type(a) is np.ndarray and a.dtype.char in "lLqQ" and a.flags.owndata
     ]
-    return np.concatenate([each[each > _LOWEST].view(np.uint64) for each in (numbers, *tables)])
+    return np.concatenate([each[each > _LOWEST].view(np.uint64) for each in (plain, *tables)])
 
 
 def _any_in(words: Words, lows: Words, highs: Words) -> Any:
@@ -173,6 +176,7 @@ def _those(objects: list[Any], is_wanted: ByClass[Any]) -> list[Any]:
     return list(itertools.compress(objects, map(is_wanted.__getitem__, map(type, objects))))
 
 
+_is_unusual = ByClass(lambda cls: id(cls) not in _USUAL)
 _is_own = ByClass(lambda cls: module_of(cls).partition(".")[0] == _OWN)
 #: An annotation leads to the classes of every library.
 _is_closed = ByClass(lambda cls: _is_own[cls] or module_of(cls) == "typing")

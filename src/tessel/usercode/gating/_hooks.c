@@ -184,7 +184,12 @@ static PyObject *begin(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+static PyObject *watch_addresses(PyObject *module, PyObject *args) {
+    return PyArg_ParseTuple(args, "LL", &lowest_address, &end_of_addresses) ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyMethodDef functions[] = {
+    {"watch_addresses", watch_addresses, METH_VARARGS},
     {"forget", forget, METH_O},
     {"holds_stand_ins", holds_stand_ins, METH_O},
     {"reaches_stand_ins", reaches_stand_ins, METH_VARARGS},

@@ -35,3 +35,6 @@ def unchecked(item: Any, /) -> Any:
 
 def begin() -> None:
     """From now on stand-ins and pending paths may exist."""
+
+def watch_addresses(lowest: int, end: int, /) -> None:
+    """Treat the integers in this range like stand-ins."""

@@ -93,6 +93,15 @@ static int learn(Facts *facts, const void *key, const char *question, PyObject *
     return fact;
 }
 
+/* Numbers between these may be addresses in arrays that tasks are writing. */
+static long long lowest_address, end_of_addresses;
+
+static inline int is_address(PyObject *item) {
+    int overflow, is_asked = end_of_addresses && PyLong_CheckExact(item);
+    long long number = is_asked ? PyLong_AsLongLongAndOverflow(item, &overflow) : -1;
+    return number >= lowest_address && number < end_of_addresses;
+}
+
 static inline int kind_of(PyObject *item) {
     PyTypeObject *cls = Py_TYPE(item);
     /* Asking Python gives other threads a turn, which `count += step` must not. */
@@ -118,7 +127,7 @@ static int visit(PyObject *item, void *argument) {
         return 1;
     }
     if (PyFloat_CheckExact(item) || PyLong_CheckExact(item)) {
-        return 0;
+        return is_address(item);
     }
     int kind = recall(&of_classes, Py_TYPE(item));
     if (kind < 0) {
@@ -146,7 +155,7 @@ static int visit(PyObject *item, void *argument) {
 static inline int may_hold(PyObject *item, int wanted, int entered, Py_ssize_t steps) {
     int kind = !has_begun || PyFloat_CheckExact(item) ? OTHER : kind_of(item);
     if (kind < 0 || kind & wanted || !(kind & entered)) {
-        return kind < 0 ? -1 : !!(kind & wanted);
+        return kind < 0 ? -1 : kind & wanted || is_address(item);
     }
     for (int attempt = 0; attempt < 16; attempt++) {
         Search search = {wanted, entered, 0, steps, NULL};

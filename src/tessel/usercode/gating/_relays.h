@@ -333,7 +333,7 @@ static int needs_gate(int manner, PyObject *const *args, Py_ssize_t count) {
     int needs = manner & ALWAYS;
     for (Py_ssize_t at = 0; !needs && at < count; at++) {
         int kind = PyFloat_CheckExact(args[at]) ? OTHER : kind_of(args[at]);
-        if (kind < 0 || kind & manner & ~(TEXT | ENTERED)) {
+        if (kind < 0 || kind & manner & ~(TEXT | ENTERED) || is_address(args[at])) {
             return kind < 0 ? -1 : 1;
         }
         if (kind & manner) {

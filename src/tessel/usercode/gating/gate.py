@@ -76,7 +76,10 @@ def value(item: Any) -> Any:
 
 
 def deep(item: Any) -> Any:
-    return _waiter.sync(item, paths=False) if _waiter and holds_stand_ins(item) else item
+    if not (_waiter and holds_stand_ins(item)):
+        return item
+    _waiter.addressed.sync(item)
+    return _waiter.sync(item, paths=False)
 
 
 def haystack(items: Any) -> Any:
@@ -253,6 +256,7 @@ def _checked_values(function: Any, values: tuple[Any, ...]) -> tuple[Any, ...]:
     elif not (key in _APPLIERS and values and _hooks.callee[values[0]] is values[0]):
         paths = _files is not None and _files.active and kinds.may_open_files(function)
         if _waiter is not None and (paths or holds_stand_ins(values)):
+            _waiter.addressed.sync(values)
             values = _waiter.sync(values, paths=paths)
             if kinds.may_have_compiled_part(function):
                 _waiter.aliases.defaults.before_compiled_code(values)
