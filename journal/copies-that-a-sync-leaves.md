@@ -18,6 +18,8 @@ and an ensemble's arrays need not fit in the script. So the gaps have a limit of
 
 The refusal found my mistakes. The random programs that change nothing shared were refused twice: the base of a view was only "some view" of it, and of two
 written arguments that hold one object, either may have the script's own. My first mend for the second released the wrong one first.
+A table of 161 kinds of view then showed that `grid[::2]` with joined axes, or one field of it, was refused. Those are now carried over item by item.
+It also showed a wrong answer of my own: a slice of an array of objects arrived without its gaps, so `ravel` gave a view, which the sync then joined. It now keeps them.
 
 ## The cost
 

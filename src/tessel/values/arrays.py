@@ -107,6 +107,11 @@ def empty_like(shape: tuple[int, ...], dtype: np.dtype, strides: Strides) -> np.
     return _allocate(shape, dtype, *_lay_out(shape, strides, dtype.itemsize, gaps=True))
 
 
+def gapped_layout(array: np.ndarray) -> tuple[int, Strides]:
+    """Return the offset and strides that an array with gaps arrives with."""
+    return _lay_out(array.shape, array.strides, array.itemsize, gaps=True)
+
+
 def bases(objects: Iterable[Any]) -> list[np.ndarray]:
     """Return the arrays that any of these objects are views of. A new view refers to one."""
     found = []

@@ -371,16 +371,22 @@ def _fill_exception(error: BaseException, state: tuple[dict[str, Any], dict[str,
 def _reduce_object_array(value: np.ndarray) -> Reduction:
     plain = np.ndarray.view(value, np.ndarray)
     arguments = type(value), plain.shape, plain.dtype, "F" if plain.flags.fnc else "C"
+    # Gaps decide whether `ravel` and its like give a view or a copy.
+    gaps = () if plain.flags.forc or plain.dtype != object else arrays.gapped_layout(plain)
     state = plain.ravel().tolist(), attributes(value)
-    return _new_object_array, arguments, state, None, None, _fill_object_array
+    return _new_object_array, (*arguments, *gaps), state, None, None, _fill_object_array
 
 
-def _new_object_array(cls: type, shape: tuple[int, ...], dtype: np.dtype, order: Any) -> Any:
-    return (
-        np.empty(shape, dtype, order)
-        if cls is np.ndarray
-        else np.empty(shape, dtype, order).view(cls)
-    )
+def _new_object_array(
+    cls: type, shape: tuple[int, ...], dtype: np.dtype, order: Any, *gaps: Any
+) -> Any:
+    array = np.empty(shape, dtype, order)
+    if gaps:
+        offset, strides = gaps
+        span = sum((length - 1) * abs(step) for length, step in zip(shape, strides, strict=True))
+        whole = np.empty(1 + span // dtype.itemsize, dtype)
+        array = np.lib.stride_tricks.as_strided(whole[offset // dtype.itemsize :], shape, strides)
+    return array if cls is np.ndarray else array.view(cls)
 
 
 def _fill_object_array(value: np.ndarray, state: tuple[list[Any], dict[str, Any]]) -> None:

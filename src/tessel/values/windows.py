@@ -53,7 +53,30 @@ def through(array: Any, window: Window) -> np.ndarray | None:
         first, steps = found
         corner = array[(*(slice(at, at + 1) for at in first), ...)]
         return as_strided(corner, shape, [_dot(step, array.strides) for step in steps])
-    return None
+    return _item_by_item(array, window)
+
+
+def _item_by_item(array: np.ndarray, window: Window) -> np.ndarray | None:
+    """Do as `through` for a view that joins axes, or has a part of each item, such as a field."""
+    outer_shape, outer_strides, offset, shape, strides, dtype = window
+    counts = np.indices(shape, sparse=True)
+    index, rest = _divide(np.asarray(offset + _dot(counts, strides)), outer_shape, outer_strides)
+    places, size = np.asarray(_dot(index, array.strides) + rest), np.dtype(dtype).itemsize
+    pairs = (np.moveaxis(places, axis, -1).flat[: min(n, 2)] for axis, n in enumerate(shape))
+    steps = [int(pair[-1] - pair[0]) for pair in pairs]
+    if (
+        not all(0 <= np.min(at) <= np.max(at) < n for at, n in zip(index, outer_shape, strict=True))
+        or not 0 <= np.min(rest) <= np.max(rest) <= array.itemsize - size
+        or np.any(places != places.flat[0] + _dot(counts, steps))
+    ):
+        return None
+    *first, byte = (np.ravel(each)[0] for each in (*index, rest))
+    corner = array[(*(slice(at, at + 1) for at in first), ...)].reshape(1)
+    if size != array.itemsize:
+        if array.dtype.hasobject:
+            return None
+        corner = corner.view(np.uint8)[byte : byte + size].view(dtype)
+    return as_strided(corner, shape, steps)
 
 
 def within(outer: Window, inner: Window) -> View:
@@ -86,16 +109,22 @@ def _by_index(window: Window) -> tuple[Numbers, list[Numbers]] | None:
 
 
 def _index(offset: int, shape: Numbers, strides: Numbers) -> Numbers | None:
-    index = [0] * len(shape)
-    offset -= sum(s * (n - 1) for s, n in zip(strides, shape, strict=True) if s < 0)
+    index, rest = _divide(offset, shape, strides)
+    return None if rest else tuple(index)
+
+
+def _divide(offset: Any, shape: Numbers, strides: Numbers) -> tuple[list[Any], Any]:
+    """Return the index of the item at an offset, or at each of an array of them, and the rest."""
+    index: list[Any] = [0] * len(shape)
+    offset = offset - sum(s * (n - 1) for s, n in zip(strides, shape, strict=True) if s < 0)
     for axis in sorted(range(len(shape)), key=lambda axis: -abs(strides[axis])):
         if shape[axis] > 1 and strides[axis]:
             count, offset = divmod(offset, abs(strides[axis]))
             index[axis] = count if strides[axis] > 0 else shape[axis] - 1 - count
-    return None if offset else tuple(index)
+    return index, offset
 
 
-def _dot(index: Numbers, strides: Numbers) -> int:
+def _dot(index: Any, strides: Any) -> Any:
     return sum(map(operator.mul, index, strides))
 
 

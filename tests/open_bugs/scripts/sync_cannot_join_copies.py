@@ -1,7 +1,7 @@
 #: Correct scripts that are refused
 #: A sync that cannot make two copies one: views of an array that you do not have, if it holds objects, overlaps another
-#: in its result, or such views' gaps pass 512 MB; or a `defaultdict`'s new value that a second task has passed on. Have tasks
-#: return copies.
+#: in its result, or such views' gaps pass 512 MB; a view of a `StringDType` array; a field of an array
+#: that holds objects; or a `defaultdict`'s new value that a second task has passed on. Have tasks return copies.
 #: Shows: the script now has both
 """Two results are overlapping views of an array of objects that only tasks have had."""
 

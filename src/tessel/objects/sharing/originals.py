@@ -45,7 +45,9 @@ class Original:
 
     def add_view(self, view: View) -> "Form":
         if view:
-            whole = 0, view[0], view[1], view[5]
+            # The view may have only a field of each item.
+            size = max(phantom(view[2:]).itemsize, min(filter(None, map(abs, view[1])), default=0))
+            whole = 0, view[0], view[1], f"|V{size}"
             self.site = self.site or (Arena([whole]), whole)
             if (extent := self.extent_of(view)) is not None:
                 self.site[0].include(extent)
