@@ -56,7 +56,7 @@ def through(array: Any, window: Window) -> np.ndarray | None:
     return _item_by_item(array, window)
 
 
-def _item_by_item(array: np.ndarray, window: Window) -> np.ndarray | None:
+def _item_by_item(array: Any, window: Window) -> np.ndarray | None:
     """Do as `through` for a view that joins axes, or has a part of each item, such as a field."""
     outer_shape, outer_strides, offset, shape, strides, dtype = window
     counts = np.indices(shape, sparse=True)
