@@ -32,7 +32,7 @@ The first must run again. The second must not, since done tasks are skipped. A s
 that copy, so the two make the same library and system calls, and differ only in bytes that may come from anywhere. Running again to compare, or
 refusing, would hit every task of every resumed batch job. Waiting changes nothing. The list of such variables is in `docs/jobs.md`.
 
-A model-run review found that this is no proof, so `program_reads_ignored_variable` is an open bug:
+A model-run review found that this is no proof, for these reasons. `limits/ignored-variables.md` has what followed.
 
 - It covers only shells and interpreters. A compiled program calls `getenv`, which the library that it loads could note.
 - A job's name and size, such as `JOB_NAME`, `NSLOTS` and `NCPUS`, stay the same when a batch script is submitted again. Counting them

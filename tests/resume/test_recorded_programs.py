@@ -138,6 +138,12 @@ def test_a_variable_counts_unless_it_is_an_allocations_that_nothing_names(study)
     assert len(study.finish(env={"SLURM_JOB_ID": "2", "SCENARIO": "high"})) == 9
 
 
+def test_so_does_a_setting_that_an_installed_program_asks_for(study):
+    study.stop('run("wide", "ls -C folder > listed")', INPUTS, env={"COLUMNS": "80"})
+    assert study.stop_again(env={"COLUMNS": "80", "JOB_NAME": "other"}) == []
+    assert study.finish(env={"COLUMNS": "20"}) == ["wide"]
+
+
 def test_a_program_that_only_compared_times_sees_an_edit(study):
     build = 'run("make", "test model -nt source || cp source model")'
     write_files(study.folder, {"source": "1"})

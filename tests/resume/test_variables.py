@@ -1,6 +1,7 @@
 """Every environment variable counts on a resume, but for those of a login or an allocation."""
 
 import contextlib
+import py_compile
 import re
 from pathlib import Path
 
@@ -76,6 +77,87 @@ def test_a_new_login_or_allocation_resumes(run):
     assert run(ALLOCATION | {"SLURM_ARRAY_TASK_ID": "4"}) == ("", True, "SLURM_ARRAY_TASK_ID")
 
 
+READERS = {
+    "a script": "sh('model.sh')",
+    "a file that it sources": "sh('-c', '. ./model.sh')",
+    "a command": "sh('-c', 'echo $JOB_' + 'NAME')",
+    "piped commands": "sh(input='echo $JOB_' + 'NAME')",
+    "a module": "python('import helper')",
+    "getenv": "python(GETENV)",
+    "getenv in the task": "exec(GETENV, {}) or ''",
+    "a computed name in the task": "os.environ['_'.join(['JOB', 'NAME'])]",
+}
+READING = (
+    """
+import os, subprocess, sys
+from tessel import barrier, task
+
+GETENV = """
+    + repr(
+        "import ctypes; get = ctypes.CDLL(None).getenv; get.restype = ctypes.c_char_p;"
+        " print(get(b'job_name'.upper()).decode())"
+    )
+    + """
+
+def sh(*words, **more):
+    return subprocess.check_output(["sh", *words], text=True, env=os.environ.copy(), **more)
+
+def python(code):
+    return subprocess.check_output([sys.executable, "-c", code], text=True, cwd="tools")
+
+@task
+def other():
+    os.write(2, b"<ran>")
+    sh("-c", "true")
+
+other()
+print(task(lambda: READER)(), flush=True)
+barrier()
+os._exit(9)
+"""
+)
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_only_the_call_that_read_a_changed_setting_runs_again(reader, run, tmp_path):
+    script = READING.replace("READER", READERS[reader])
+    helper = "import os; print(os.environ['JOB_NAME'])"
+    write_files(tmp_path, {"script.py": script, "model.sh": "echo $JOB_NAME"})
+    write_files(tmp_path, {"tools/helper.py": helper})
+    py_compile.compile(tmp_path / "tools/helper.py")
+    assert run({"JOB_NAME": "warm"}) == ("warm", True, None)
+    assert run({"JOB_NAME": "cold"}) == ("cold", False, None)
+
+
+def test_a_setting_that_appears_counts_unless_it_is_waived(run, tmp_path):
+    write_files(tmp_path, {"model.sh": "echo $((2 * NSLOTS))"})
+    assert run({})[0] == "0"
+    assert run({"NSLOTS": "4", "TESSEL_IGNORE_ENV": "NS*"}) == ("0", False, None)
+    assert run({"NSLOTS": "4"}) == ("8", True, None)
+    assert run({"NSLOTS": "4"}) == ("8", False, None)
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        'eval "echo \\$$(echo job_name | tr a-z A-Z)"',
+        'eval "echo \\$$(echo scenario | tr a-z A-Z)"',
+        "echo $((JOB_ID % 2))",
+        "mkdir $JOB_ID; echo 1; rmdir $JOB_ID",
+    ],
+)
+def test_a_resume_names_what_it_cannot_know(model, cluster, tmp_path):
+    script = MODEL.replace("os._exit", "sync(task(lambda n: n)(os.getpid())), os._exit")
+    write_files(tmp_path, {"script.py": script, "model.sh": model})  # Each run adds a result.
+    first = {"SCENARIO": "warm", "JOB_NAME": "warm", "JOB_ID": "1"}
+    printed = cluster.runner.run(tmp_path, env=first).stdout
+    assert printed in ("warm\n", "1\n")
+    for env in first | {"JOB_NAME": "cold", "JOB_ID": "2"}, first:
+        outcome = cluster.runner.run(tmp_path, env=env)
+        assert outcome.stdout == printed and "<ran>" not in outcome.stderr
+        assert "has another JOB_ID, JOB_NAME." in outcome.stderr
+
+
 def test_users_extend_the_list(run):
     run({"SCENARIO": "low", "SITE_SESSION": "1"})
     ignoring = {"SCENARIO": "low", "SITE_SESSION": "2", "TESSEL_IGNORE_ENV": "OTHER,SITE_*"}
@@ -105,6 +187,8 @@ def test_the_manual_has_the_list():
 
     manual = (Path(__file__).parents[2] / "docs/jobs.md").read_text()
     assert " ".join(IGNORED) in " ".join(manual.split())
+    source = (Path(__file__).parents[2] / "src/tessel/intercept/logins.c").read_text()
+    assert " ".join(re.findall(r'"/(\w+)"', source)) in " ".join(manual.split())
 
 
 def test_an_upgraded_package_or_a_rebuilt_program(run, tmp_path, tmp_path_factory):

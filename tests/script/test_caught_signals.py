@@ -1,11 +1,12 @@
-"""A signal's exception, which the script catches, leaves its files watched and logged."""
+"""A signal's exception, which the script catches, leaves its files watched and no lock held."""
 
 from tests.support.scripts import SCRIPT, write_files
 
 SOURCE = """
-import contextlib, os, signal, tessel
+import contextlib, os, signal, threading, tessel
 from tessel.intercept.observer import paused
 from tessel.paths.hooks import unwatched
+from tessel.system.conditions import Condition
 
 def interrupt(*_):
     raise TimeoutError
@@ -16,12 +17,15 @@ def write(path: tessel.WriteFile):
         file.write("new")
 
 signal.signal(signal.SIGALRM, interrupt)
-for manager in [unwatched, paused()] * 200:
+locks = threading.RLock(), Condition()
+for manager in [unwatched, paused(), threading.Lock(), *locks] * 200:
     with contextlib.suppress(TimeoutError):
         signal.setitimer(signal.ITIMER_REAL, 1e-4)
         for _ in iter(int, 1):
             with manager:
                 pass
+    assert not getattr(manager, 'locked', bool)()
+assert not any(lock._is_owned() for lock in locks)
 write("result")
 with open("rows", "a") as rows:
     print(unwatched.depth, open("result").read(), file=rows)

@@ -41,6 +41,7 @@ from tessel.protocol.wording import as_text
 from tessel.protocol.work import HAS_THREADS, Define, Kind, Part, Setup
 from tessel.store import recipes
 from tessel.store.parts import Buffer, make_part, read_private
+from tessel.system.conditions import Condition
 
 DEFAULT_WINDOW_BYTES = 768 * 10**6
 MAX_ARGUMENT_BYTES = 64 * 2**20
@@ -151,7 +152,7 @@ class Link(Batch):
         self._pieces: dict[int, list[bytes]] = {}
         self._notes: dict[str, list[bytes]] = {}
         self._answered: set[int] = set()
-        self._changed = threading.Condition()
+        self._changed = Condition()
         self._sending = threading.RLock()
         self._unsent = threading.Event()
         self._on_first_call = self._unsent.set

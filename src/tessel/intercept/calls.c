@@ -4,6 +4,7 @@
 
 #include "faults.h"
 #include "libraries.h"
+#include "logins.h"
 #include "observer.h"
 
 #include <sys/inotify.h>
@@ -60,6 +61,8 @@ static int open_in_view(int at, const char *path, int flags, mode_t mode, const 
         lend(file);
     if (file >= 0 && needs_bait(&place, flags))
         saw_reopening(file);
+    if (!(flags & (O_ACCMODE | O_DIRECTORY | O_PATH)))
+        note_text(file);
     return file;
 }
 
@@ -116,6 +119,8 @@ static FILE *open_stream(const char *path, const char *mode, FILE *old) {
         check_path(place.path);
     else if (flags & O_ACCMODE)
         expect_unseen_writes(stream->_fileno, true);
+    else
+        note_text(stream->_fileno);
     return stream;
 }
 
@@ -148,6 +153,7 @@ IN_HOOK int status_at(int at, const char *path, struct stat *status, int flags) 
     note_reader(&place, CALLER);
     if (result < 0)
         return -1;
+    note_module(&place);
     ask_status(&place, at, CALLER);
     return tell_status(KERNEL(newfstatat, at, place.path, status, flags), status, CALLER);
 }

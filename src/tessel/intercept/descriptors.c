@@ -9,6 +9,7 @@
 #include "hidden.h"
 
 #include "faults.h"
+#include "logins.h"
 #include "observer.h"
 
 #include <aio.h>
@@ -107,8 +108,8 @@ static size_t size_of(const struct iovec *parts, int count) {
 
 #define ALL_PARTS (result < 0 ? 0 : size_of(parts, count))
 
-WRITING(ssize_t, write, size, (int file, const void *data, size_t size), file, touched(data, size),
-        size)
+WRITING(ssize_t, write, (note_written(file, data, result), size),
+        (int file, const void *data, size_t size), file, touched(data, size), size)
 WRITING(ssize_t, pwrite, size, (int file, const void *data, size_t size, off_t at), file,
         touched(data, size), size, at)
 WRITING(ssize_t, writev, ALL_PARTS, (int file, const struct iovec *parts, int count), file,

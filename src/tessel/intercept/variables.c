@@ -1,6 +1,7 @@
 /* Which environment variables a process reads and sets. `tessel.intercept.variables` drives it. */
 #include "view.h"
 
+#include "logins.h"
 #include "variables.h"
 
 #include <locale.h>
@@ -17,14 +18,21 @@ struct {
 } tessel_variables;
 
 void tessel_variables_note(int letter, const char *name) {
+    if (name && letter == 'r')
+        note_setting(name, tessel_variables.is_on);
     if (!tessel_variables.is_on || !name)
         return;
     char touch[TOUCH_BYTES] = {letter};
     size_t size = strcspn(name, "=");
     memcpy(touch + 1, name, size < TOUCH_BYTES - 1 ? size : 0);
-    for (uint32_t at = 0; at < tessel_variables.count && at < MOST_TOUCHES; at++)
+    bool is_copying = false; /* A copy of `os.environ` lists it, and then looks up each name. */
+    for (uint32_t at = 0; at < tessel_variables.count && at < MOST_TOUCHES; at++) {
         if (!strcmp(touch, tessel_variables.touches[at]))
             return;
+        is_copying |= !strcmp("R", tessel_variables.touches[at]);
+    }
+    if (letter == 'R' && !is_copying)
+        note_setting(name, true);
     uint32_t at = __atomic_fetch_add(&tessel_variables.count, 1, __ATOMIC_RELAXED);
     if (at < MOST_TOUCHES)
         memcpy(tessel_variables.touches[at], touch, TOUCH_BYTES);
@@ -38,7 +46,10 @@ static int note_change(const char *name, int result) {
     return result;
 }
 
-void note_environment(char *const *environment) { note_read(environment == environ ? "" : NULL); }
+void note_environment(char *const *environment) {
+    note_read(environment == environ ? "" : NULL);
+    expect_piped_text();
+}
 
 /* An allocator may ask before anything can be looked up. */
 char *getenv(const char *name) {

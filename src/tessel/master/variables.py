@@ -9,24 +9,26 @@ runs of releases that kept no such note.
 Installed packages and programs count as variables too. One that is missing on either
 side makes no difference, so installing something new spoils nothing.
 
-A program that does read an ignored variable keeps its old results; see
-`journal/guesses-that-remain.md`.
+For a call that reads an ignored variable, see `worker.files.logins`. Not every read can be seen, so
+the run names those that differ; see `journal/limits/ignored-variables.md`.
 """
 
 import hashlib
 import os
+import re
 from collections.abc import Mapping
 from typing import NamedTuple
 
 import xxhash
 from msgspec.msgpack import decode, encode
 
-from tessel.protocol.variables import MORE_IGNORED, ignored_variables
+from tessel.protocol.variables import MORE_IGNORED, ignored_variables, is_waived
 
 _NOTE = "environment.1."
 _SOFTWARE = b"package:", b"program:"
 _NAMED = b"named:"
 _MOST_NAMED = 20
+_NO_NEWS = re.compile("TESSEL_.*|_|SHLVL|PWD|OLDPWD")  # Tessel's own, and each shell's.
 
 
 class Verdict(NamedTuple):
@@ -53,7 +55,11 @@ def compare(environment: Mapping[bytes, bytes], job_id: str, notes: Mapping[str,
         names = {os.fsdecode(n) for n, _ in ours.items() ^ theirs.items() if n not in unmatched}
         if not (found := sorted(name for name in names if not ignored.fullmatch(name))):
             new = {name: ours[name] for name in unmatched & ours.keys()}
-            return Verdict(_salt(number), digest, {key: encode(theirs | new)} if new else {}, "")
+            doubted = _doubted(names, environment)
+            # Results may now come from either value, so each later run says so too.
+            new |= {name: b"" for name in map(os.fsencode, doubted) if theirs.get(name) != b""}
+            note = {key: encode(theirs | new)} if new else {}
+            return Verdict(_salt(number), digest, note, _describe_doubted(doubted))
         differences = differences or found
     note = {f"{_NOTE}{len(keys):06}": encode(ours)}
     return Verdict(_salt(len(keys)), digest, note, _describe(differences) if keys else "")
@@ -69,9 +75,26 @@ def _digest(name: bytes, value: bytes, job_id: str) -> bytes:
     return hashlib.blake2b(name + b"=" + value, digest_size=8, key=job_id.encode()).digest()
 
 
-def _describe(names: list[str]) -> str:
+def _doubted(names: set[str], environment: Mapping[bytes, bytes]) -> list[str]:
+    texts = {os.fsdecode(name): os.fsdecode(value) for name, value in environment.items()}
+    return sorted(n for n in names if not (_NO_NEWS.fullmatch(n) or is_waived(n, texts)))
+
+
+def _listed(names: list[str]) -> tuple[list[str], str]:
     shown = [ascii(name)[1:-1] for name in names[:_MOST_NAMED]]
-    rest = f" and {len(names) - len(shown)} more" if len(names) > len(shown) else ""
+    return shown, f" and {len(names) - len(shown)} more" if len(names) > len(shown) else ""
+
+
+def _describe_doubted(names: list[str]) -> str:
+    shown, rest = _listed(names)
+    return bool(names) * (
+        f"this login or allocation has another {', '.join(shown)}{rest}. Done tasks are kept, but"
+        " for those seen to read a changed setting. If other results depend on these, add --fresh"
+    )
+
+
+def _describe(names: list[str]) -> str:
+    shown, rest = _listed(names)
     return (
         f"the environment differs from that of the job's earlier runs in {', '.join(shown)}{rest}."
         " Any program may read a variable, so done tasks run again. To keep them, stop this run,"

@@ -144,8 +144,8 @@ class Files:
         with self._lock:
             if not self._checked or self._scratch.ended:
                 self._catch_up()
-            observer.own_looks(1)  # Not `unwatched`: a generator of paths runs the user's code.
-            try:
+            try:  # Not `unwatched`: a generator of paths runs the user's code.
+                observer.own_looks(1)
                 return self._describer.describe(paths, args, kwargs)
             finally:
                 observer.own_looks(-1)

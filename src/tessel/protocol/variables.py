@@ -1,6 +1,7 @@
 """Which environment variables make no difference to a result."""
 
 import fnmatch
+import hashlib
 import os
 import re
 from collections.abc import Iterable, Mapping
@@ -31,7 +32,21 @@ MORE_IGNORED = "TESSEL_IGNORE_ENV"
 
 def ignored_variables(environment: Mapping[bytes, bytes], named: Iterable[str]) -> re.Pattern[str]:
     """Those that are `named` in the user's files count, though they only describe a login."""
-    more = os.fsdecode(environment.get(MORE_IGNORED.encode(), b"")).replace(",", " ").split()
+    more = _patterns(os.fsdecode(environment.get(MORE_IGNORED.encode(), b"")))
     words = "|".join(map(re.escape, named))
     usual = f"(?!(?:{words})\\Z)(?:{'|'.join(map(fnmatch.translate, IGNORED))})"
     return re.compile("|".join([NODES_OWN.pattern, usual, *map(fnmatch.translate, more)]))
+
+
+def is_waived(name: str, environment: Mapping[str, str]) -> bool:
+    """Whether the user has said that it makes no difference, even to a task that reads it."""
+    patterns = _patterns(environment.get(MORE_IGNORED, ""))
+    return any(fnmatch.fnmatchcase(name, pattern) for pattern in patterns)
+
+
+def digest_of(name: str, environment: Mapping[str, str]) -> bytes:
+    return hashlib.blake2b(ascii(environment.get(name)).encode(), digest_size=8).digest()
+
+
+def _patterns(text: str) -> list[str]:
+    return text.replace(",", " ").split()

@@ -93,6 +93,8 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     folders: list[tuple[bytes, int, bool]] = []
     draws: list[str] = []
     attempt: int = 0  #: If this only says that a helper wrote meanwhile; see `LateWrite`.
+    #: If this only says that the task may have read a login's setting: its name and digest.
+    variable: tuple[str, bytes] | None = None
 
     @property
     def is_listing(self) -> bool:

@@ -1,10 +1,12 @@
-#: Wrong answers
-#: A resume keeps a program's result though the program read a variable that [describes the login or allocation](jobs.md#the-environment-on-a-resume),
-#: and that has changed. Read it from `os.environ` in your code.
+#: Proven limits
+#: A resume keeps a result that depends on a changed variable of [the login or allocation](jobs.md#the-environment-on-a-resume),
+#: if that is no setting, as a job's number is not, or if a shell, an interpreter or a static program read it by a name
+#: that none of its text has. The resume names the variable. Pass its value to the task.
 #: Shows: FAULT: printed warm
+# See journal/limits/ignored-variables.md.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir work; cd work
-echo 'echo "$JOB_NAME"' > model.sh
+echo 'env | sed -n "s/^job_name=//Ip"' > model.sh
 cat > job.py <<P
 import os, subprocess, tessel
 @tessel.task

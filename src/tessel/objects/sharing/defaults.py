@@ -9,7 +9,6 @@ import contextlib
 import gc
 import os
 import sys
-import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence, Set
 from dataclasses import dataclass, field
@@ -21,6 +20,7 @@ from tessel.client.threads import is_own_thread
 from tessel.objects.renaming.plan import unwrap
 from tessel.protocol.script import Report
 from tessel.script.residue.starts import Starts
+from tessel.system.conditions import Condition
 from tessel.usercode.sites import Site, Sites
 from tessel.values import _defaults, defaults
 from tessel.values.defaults import Given, Place, Use
@@ -138,7 +138,7 @@ class Defaults:
         #: Keys of those tables, each after the last ticket that can need it.
         self._expiring: deque[tuple[int, int]] = deque()
         self._wanted: dict[Site, dict[Place, Given]] = {}  # By the last call that ran again.
-        self._noted = threading.Condition()
+        self._noted = Condition()
         link.on_dropped.append(self._note_dropped)
         os.register_at_fork(before=self._before_fork)
 

@@ -19,10 +19,12 @@ from tessel.paths.names import parents
 from tessel.paths.undeclared.keepers import Keepers, keeping_of
 from tessel.paths.undeclared.past import Held, Past
 from tessel.protocol.script import Report
+from tessel.protocol.variables import digest_of, is_waived
 from tessel.trees import sights
 from tessel.trees.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
 from tessel.trees.tree import Tree
 from tessel.trees.wildcards import matching
+from tessel.values import origin
 from tessel.values.uses import Deed, Old, Read, Reading, Uses, Write, path_of
 
 _MAX_REMEMBERED = 200_000
@@ -42,6 +44,7 @@ class Cause(Enum):
     TASK = auto()  #: An earlier task's write had not arrived.
     SCRIPT = auto()  #: The script has changed the path since the call.
     RESUME = auto()  #: The path has changed since an earlier run.
+    LOGIN = auto()  #: A setting of the login has, whose name stands for the path.
     NODE = auto()  #: None of those, so the node may not have the script's files.
     OLD = auto()  #: It only writes the path, and a stand-in for the older file would not do.
     HELD = auto()  #: It tried a lock, and did not find the script's own as they were.
@@ -225,6 +228,11 @@ class Checker:
 
     def _check(self, read: Read, report: Report) -> Stale | None:
         path, ticket = read.path, report.ticket
+        if read.variable:
+            (setting, digest), environment = read.variable, origin.environment
+            is_other = report.floor < 0 and digest != digest_of(setting, environment)
+            is_stale = is_other and not is_waived(setting, environment)
+            return Stale(setting, False, Cause.LOGIN, []) if is_stale else None
         if read.twins:
             return None
         if read.folders or read.draws:

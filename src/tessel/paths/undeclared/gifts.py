@@ -56,6 +56,10 @@ _UNFOLLOWED = (
     "runs `{}`, which Tessel cannot follow. It must use earlier tasks' files, and the task's own,"
     " only by the paths that it is handed"
 )
+_OTHER_LOGIN = (
+    "runs again: it may have read ${0}, which has changed since. If that makes no difference, set"
+    " TESSEL_IGNORE_ENV={0}"
+)
 _REASONS = {
     Cause.TASK: "which an earlier task writes. To avoid that, declare it in both tasks",
     Cause.SCRIPT: "which the script changed after the call. To avoid that, make it a ReadFile",
@@ -183,7 +187,9 @@ class Gifts:
                 self._redo.ordered_sites.append(report.site)
                 self._tell(report, None, f"now runs in order, since it uses {shown(each.path)}")
         cause, path = stale[0].cause, shown(stale[0].path)
-        if not (stale[0].old and self._past.replaces_nothing(stale[0].path, report.ticket)):
+        if cause is Cause.LOGIN:
+            self._tell(report, cause, _OTHER_LOGIN.format(stale[0].path))
+        elif not (stale[0].old and self._past.replaces_nothing(stale[0].path, report.ticket)):
             self._tell(report, cause, f"runs again: it used {path}, {_REASONS[cause]}")
 
     def _isolate(
@@ -219,7 +225,7 @@ class Gifts:
         for each in stale:
             if each.cause is Cause.IMPORT:
                 raise _CannotGive(each.path, "a library has read it already")
-            if each.cause is Cause.OPENED:
+            if each.cause in (Cause.OPENED, Cause.LOGIN):
                 continue
             if each.cause in _OF_LIBRARIES:
                 needs.group = needs.group if is_oldest else self._plans

@@ -29,6 +29,7 @@ from tessel.paths.undeclared.writes import Writes
 from tessel.protocol.files import LateWrite
 from tessel.protocol.script import MAX_USES_BYTES, Distrust, Report, Retired, Untrack
 from tessel.protocol.tags import WROTE, tag_of
+from tessel.system.conditions import Condition
 from tessel.values import untracked
 from tessel.values.report import read_report
 from tessel.values.uses import Uses
@@ -62,7 +63,7 @@ class Retirer:
         self._queue: deque[Settled] = deque()
         self._reported = 1  # The queue has the reports of all tasks before this ticket.
         self._is_busy = self._is_closed = False
-        self._changed = threading.Condition()
+        self._changed = Condition()
         self._thread = threading.Thread(target=self._run, name="tessel-retire", daemon=True)
         # Failed tasks that the script may not get past. No later task's writes are made meanwhile.
         self._failures: deque[int] = deque()

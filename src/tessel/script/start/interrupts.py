@@ -2,6 +2,9 @@
 
 Python does that in a finalizer or a hook of `fork`. Tessel waits for tasks in both, so it would
 lose an interrupt that line by line lands in the task.
+
+From Python 3.14, a signal's exception can also come between a compiled `__enter__` and its block,
+which would leave a lock held for good.
 """
 
 import os
@@ -11,6 +14,9 @@ import threading
 import time
 from traceback import walk_stack
 from types import FrameType
+from typing import Any
+
+from tessel.cpython import native
 
 _PAUSE_SECONDS = 0.05
 
@@ -25,6 +31,16 @@ def watch() -> None:
 
     process, interrupt = os.getpid(), KeyboardInterrupt  # The hook outlives the builtins.
     report, sys.unraisablehook = sys.unraisablehook, on_discarded
+    for lock in (threading.Lock(), threading.RLock()) if sys.version_info >= (3, 14) else ():
+        _enter_without_gap(type(lock))
+
+
+def _enter_without_gap(cls: Any) -> None:
+    def __enter__(lock: object, acquire: Any = cls.__enter__, each: Any = map) -> object:
+        [result] = each(acquire, (lock,))  # Python looks for signals after a call, but not here.
+        return result
+
+    native.set_on_class(cls, "__enter__", __enter__)
 
 
 def _is_in_script() -> bool:

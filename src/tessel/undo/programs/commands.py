@@ -17,6 +17,7 @@ from tessel.undo import files
 
 INHERITED = -1
 _VARIABLE = re.compile(rb"\b[A-Z][A-Z0-9_]{2,}\b")
+_NOTED = "/.tessel-variables/"  # By `intercept/logins.c`.
 _SEARCHED_BYTES = 4 * 2**20
 
 
@@ -55,9 +56,11 @@ class Names:
         self._counts[digest] += 1
         return f"{digest}.{self._counts[digest]}"
 
-    def mentioned(self, command: Command, read: Iterable[str]) -> list[bytes]:
+    def mentioned(self, command: Command, read: Iterable[str], looks: Iterable[str]) -> list[bytes]:
         """Return those left out that count after all, since a file such as a script names them."""
         names, room = set(_VARIABLE.findall(b" ".join(command.words))), _SEARCHED_BYTES
+        names.update(_VARIABLE.findall(ascii(command.settings).encode()))
+        names.update(os.fsencode(p[len(_NOTED) :]) for p in looks if p.startswith(_NOTED))
         for size, path in sorted((posix.stat(path).st_size, path) for path in read):
             if (room := room - size) < 0:
                 break

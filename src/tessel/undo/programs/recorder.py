@@ -189,7 +189,8 @@ class Recorder:
         printed = {own: self._shelf.keep_text(self._draft(call, own)) for own in call.streams}
         untracked = list(filter(files.exists, used.untracked))
         host = "" if any(output.mode for output in outputs) else machines.host()
-        variables = self._names.mentioned(call.command, filter(files.is_file, used.read))
+        read, seen = filter(files.is_file, used.read), (look.path for look in used.looks)
+        variables = self._names.mentioned(call.command, read, seen)
         values = digest_of(variables, call.command)
         recording = Recording(looks, taken, outputs, printed, untracked, host, variables, values)
         self._store(call.name, recording)

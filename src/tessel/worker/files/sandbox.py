@@ -14,7 +14,7 @@ from tessel.values import errors
 from tessel.values.codec import Encoding
 from tessel.values.uses import Read, name_of
 from tessel.worker import rooting
-from tessel.worker.files import footprint, inodes, mentions, stand_ins, untraced
+from tessel.worker.files import footprint, inodes, logins, mentions, stand_ins, untraced
 from tessel.worker.files.collect import Collector, Notes
 from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
 from tessel.worker.files.footprint import UNLINKED, How, Kind
@@ -309,6 +309,7 @@ class Sandbox:
                 reads.append(Read(name_of(next(locks, "")), UNSTEADY, is_lock=True))
             self.undeclared.add_reads(reads)
         self.undeclared.add_reads([Read(names[0], UNSTEADY, twins=names) for names in twins])
+        self.undeclared.add_reads(logins.reads(self._table) if state & NOTED else [])
         return faults + self.undeclared.take_faults()
 
     def _finish_writing(self) -> None:
