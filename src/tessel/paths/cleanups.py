@@ -19,7 +19,6 @@ from tessel.cpython._calling import code_of, nearest, place_of
 from tessel.cpython._stack import exit_at
 from tessel.cpython.blocks import Cleanup
 from tessel.usercode.gating import entries
-from tessel.usercode.gating.originals import has_hooks
 from tessel.values.modules import is_tessel_file
 
 Around = list[tuple[FrameType, Cleanup]]
@@ -128,7 +127,7 @@ class Cleanups:
         visit, code = self._visits.get(id(frame)), code_of(frame)
         if visit and visit.code is code and (visit.is_hooked or type(frame.f_trace) is _Mark):
             return visit
-        visit = self._visits[id(frame)] = _Visit(code, is_hooked=has_hooks(code))
+        visit = self._visits[id(frame)] = _Visit(code, is_hooked=entries.is_hooked(code))
         if not visit.is_hooked:
             frame.f_trace = _Mark(frame.f_trace)
         return visit

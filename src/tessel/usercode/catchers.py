@@ -15,8 +15,7 @@ from tessel.cpython import blocks
 from tessel.cpython._calling import nearest, place_of
 from tessel.cpython._stack import exit_at
 from tessel.cpython.blocks import Clause, With
-from tessel.usercode.gating import sources
-from tessel.usercode.gating.originals import has_hooks
+from tessel.usercode.gating import entries, sources
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_tessel_file
 
@@ -111,7 +110,7 @@ class Catchers:
             ]
             if is_users and (code.co_name in _ASKED or _is_property(code)):
                 self._guards[place].append(_PYTHONS)
-            is_unhooked = self._has_script() and not (is_passed or has_hooks(code))
+            is_unhooked = self._has_script() and not (is_passed or entries.is_hooked(code))
             if is_unhooked and blocks.cleans_up_each_turn(code, frame.f_lasti):
                 self._guards[place].append(_UNSEEN_TURNS)
             self._codes.append(code)

@@ -5,7 +5,7 @@ Nothing else in a frame tells one turn's block from the next one's. See `paths.c
 
 import ast
 from collections.abc import Callable, Iterator
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 from tessel.cpython._calling import calling_frame
@@ -30,6 +30,10 @@ def _with_hooks(body: list[Any]) -> Iterator[ast.stmt]:
             call = placed(ast.Call(placeholder("before_block", place), [], []), place)
             yield ast.copy_location(ast.Expr(call), call)
         yield node
+
+
+def is_hooked(code: CodeType) -> bool:
+    return any(each is before_block for each in code.co_consts)
 
 
 def before_block(
