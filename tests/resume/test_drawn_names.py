@@ -28,3 +28,14 @@ def test_only_a_drawn_name_stands_in(cluster, tmp_path, mode, name, left):
         write_files(work := tmp_path / "work", {SCRIPT: script})
         assert (outcome := cluster.runner.run(work)).status == number, str(outcome)
     assert sorted(path.read_text() for path in work.glob("set/*")) == left
+
+
+def test_the_watched_function_travels_and_does_not_bind(cluster, tmp_path):
+    script = """
+        import os, tessel
+        class Source:
+            draw = os.urandom
+        print(len(tessel.sync(tessel.task(lambda source: source.draw(4))(Source()))))
+    """
+    write_files(tmp_path, {SCRIPT: script})
+    assert (outcome := cluster.runner.run(tmp_path)).stdout == "4\n", str(outcome)

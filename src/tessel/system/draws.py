@@ -19,31 +19,39 @@ _SET_IN_A_UUID = 12, 16  # The digits that have its version and variant.
 listeners: list[Callable[[str], object]] = []
 
 
-@functools.cache
-def watch() -> None:
-    names: Any = vars(tempfile)["_RandomNameSequence"]
-    real_bytes, real_name = posix.urandom, names.__next__
+def _tell(token: str) -> str:
+    for listener in listeners:
+        listener(token)
+    return token
 
-    def tell(token: str) -> None:
-        for listener in listeners:
-            listener(token)
 
-    @functools.wraps(real_bytes)
-    def urandom(size: int, /) -> bytes:
-        data, caller = real_bytes(size), sys._getframe().f_back
+class _Urandom:
+    """Stands in for `os.urandom`. It is no function, which would bind as a method."""
+
+    def __init__(self) -> None:
+        functools.update_wrapper(self, posix.urandom)
+        self.__module__ = "os"
+
+    def __reduce__(self) -> str:
+        return "urandom"
+
+    def __call__(self, size: int, /) -> bytes:
+        data, caller = posix.urandom(size), sys._getframe().f_back
         module = str(caller.f_globals.get("__name__")) if caller else ""
         is_own = module.startswith("tessel.") and module != __name__
         if _KEY // 2 <= len(data) <= _MOST_BYTES and not is_own:
-            tell(data.hex())
+            _tell(data.hex())
         return data
 
-    def next_name(sequence: object) -> str:
-        tell(name := str(real_name(sequence)))
-        return name
 
-    vars(os)["urandom"] = vars(posix)["urandom"] = urandom
+@functools.cache
+def watch() -> None:
+    names: Any = vars(tempfile)["_RandomNameSequence"]
     system: Any = random.SystemRandom
-    system.randbytes, names.__next__ = lambda _, n: urandom(n), next_name
+    next_name = names.__next__
+    vars(os)["urandom"] = urandom = _Urandom()
+    system.randbytes = functools.wraps(system.randbytes)(lambda _, n: urandom(n))
+    names.__next__ = lambda sequence: _tell(next_name(sequence))
 
 
 class Tokens:

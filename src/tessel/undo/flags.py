@@ -14,9 +14,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from tessel.undo import files, machines, stores
+from tessel.undo import asides, files, machines, stores
 from tessel.undo.jobs import Index, Job, LoggedRun, short_digest
-from tessel.undo.records import DESTRUCTIVE, Kind
+from tessel.undo.rewinding import Rewound
 
 _UNPLACED = "marker"  # In a run's folder. Moving it out succeeds once, and never after `unmark`.
 
@@ -64,8 +64,9 @@ def put_up(job: Job, index: Index) -> None:
 def mark(run: LoggedRun) -> None:
     """Put the marker in place, if a new job on a copy of the folder would repeat an update."""
     job, unplaced = Job(run.index.directory, run.index.title), f"{run.folder}/{_UNPLACED}"
+    standing = run.index.standing() if run.index.is_resumable else None  # It may be an earlier one.
     with suppress(OSError):
-        if files.exists(unplaced) and run.index.is_resumable and _has_updates(run):
+        if standing and files.exists(unplaced) and _has_updates(standing):
             files.sync([unplaced])
             if machines.is_same(job.identity, run.index.identity):
                 os.rename(unplaced, _marker(job))
@@ -88,10 +89,12 @@ def take_down(job: Job) -> None:
 
 
 def _has_updates(run: LoggedRun) -> bool:
-    kinds, top = DESTRUCTIVE | {Kind.ROWS}, {run.index.directory}
-    records = (each for logged in run.index.logged() for each in logged.records())
-    paths = (each.path for each in records if each.kind in kinds)
-    return any(files.is_within(path, top) and not stores.is_inside(path) for path in paths)
+    """A file that is only set aside, or is back as it was, has none."""
+    nodes = Rewound(run.records(), is_copy=run.is_copy).nodes
+    updated = (n for n in nodes if n.size or n.rows or n.then not in ("", n.now))
+    paths = (node.then or node.now for node in updated)
+    own = (path for path in paths if files.is_within(path, {run.index.directory}))
+    return not all(stores.is_inside(path) or asides.is_placeholder(path) for path in own)
 
 
 def _marker(job: Job) -> str:
