@@ -35,7 +35,9 @@ void disguise(struct stat *status) {
     if (status->st_nlink > 1 && S_ISREG(status->st_mode) && is_on_nodes_disk(status) &&
         find_shared_time(status->st_ino, &status->st_mtim)) {
         status->st_nlink = 1;
-        status->st_ctim = status->st_mtim; /* Each link that another task gets would change it. */
+        show_change_time(status, true);
+    } else if (is_on_nodes_disk(status)) {
+        show_change_time(status, false);
     }
     struct timespec finer; /* Than the node's disk keeps. */
     if (!status->st_mtim.tv_nsec && is_on_nodes_disk(status) &&

@@ -21,6 +21,14 @@ typedef struct {
     char name[];
 } Entry;
 
+/* The change time to show for an input, for as long as it has these others. */
+typedef struct {
+    uint64_t inode;
+    int64_t mtime_ns, ctime_ns, shown_ns;
+} Changed;
+
+enum { CHANGED_SLOTS = 1 << 19, CHANGED_WAYS = 4 };
+
 typedef struct {
     uint32_t state;      /* Since the last clearing. */
     uint32_t first, end; /* The offsets of the call's entries. */
@@ -48,6 +56,7 @@ typedef struct {
     uint32_t lasting[BUCKETS], chains[BUCKETS];
     uint8_t asked[BUCKETS]; /* By inode; see `statuses.c`. A clash may make a task run again. */
     uint64_t has_asked;
+    Changed changed[CHANGED_SLOTS / CHANGED_WAYS][CHANGED_WAYS]; /* They outlast a call, as trees do. */
 } Table;
 
 static Table *table;
@@ -383,6 +392,25 @@ void tessel_view_share(const char *inode, int64_t seconds, int64_t nanoseconds) 
         entry->size = seconds;
         entry->mtime_ns = nanoseconds;
     }
+}
+
+void tessel_view_change_time(uint64_t inode, int64_t mtime_ns, int64_t ctime_ns, int64_t shown_ns) {
+    Changed *ways = table->changed[inode % (CHANGED_SLOTS / CHANGED_WAYS)];
+    int at = 0;
+    while (at < CHANGED_WAYS - 1 && ways[at].inode != inode)
+        at++;
+    memmove(ways + 1, ways, at * sizeof *ways);
+    *ways = (Changed){inode, mtime_ns, ctime_ns, shown_ns};
+}
+
+/* Each link that another task gets changes a shared file's. */
+void show_change_time(struct stat *status, bool is_shared) {
+    const Changed *ways = table->changed[status->st_ino % (CHANGED_SLOTS / CHANGED_WAYS)];
+    for (const Changed *each = ways; each < ways + CHANGED_WAYS; each++)
+        if (each->inode == status->st_ino &&
+            (is_shared || (each->mtime_ns == nanoseconds(status->st_mtim) &&
+                           each->ctime_ns == nanoseconds(status->st_ctim))))
+            status->st_ctim = (struct timespec){each->shown_ns / 1000000000, each->shown_ns % 1000000000};
 }
 
 /* Adds to how a file's time has been asked for, and returns all of that. */

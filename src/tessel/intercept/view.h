@@ -200,6 +200,7 @@ long read_start(const char *path, char *text, size_t size);
 long count_event(char event, const char *name);
 void note_quietly(char event, const char *name);
 void note_writer(const char *name);
+void show_change_time(struct stat *status, bool is_shared);
 bool find_shared_time(uint64_t inode, struct timespec *time);
 void note_listing(const char *folder, char *names, size_t size);
 void add_flags(const char *name, unsigned flags, const struct stat *found);

@@ -57,7 +57,7 @@ class _Snapshot:
         self.digests: dict[str, int] = {}  #: Of its items, by name.
         self.holes: dict[str, Holes] | None = None  #: None until it has been read.
         self.is_database = False
-        self.times = DiskTimes("", {}, ())
+        self.times = DiskTimes("", {}, (), {})
 
     def base(self) -> Base:
         return Base({item[0]: item for item in self.untrusted}, self.digests.copy())
@@ -75,10 +75,13 @@ def _outward_links(path: str, packed: tree.Packed) -> tuple[str, ...]:
 def _times(path: str, signature: tree.Signature) -> DiskTimes:
     folders = {item[0]: status_of(path + item[0]) for item in signature if S_ISDIR(item[1])}
     device = top.st_dev if (top := status_of(path)) else 0
-    files = (item for item in signature if item[0] not in folders)
+    files = [item for item in signature if item[0] not in folders]
     times = {item[0]: true_times.modified(device, item[5], item[3]) for item in files}
     times |= {name: true_times.of(s, is_change=False) for name, s in folders.items() if s}
-    return DiskTimes(path, times, set(folders))
+    changed = {item[0]: true_times.changed(device, item[5], item[4]) for item in files}
+    changed |= {name: true_times.of(s, is_change=True) for name, s in folders.items() if s}
+    lags = {name: when - times[name] for name, when in changed.items() if when != times[name]}
+    return DiskTimes(path, times, set(folders), lags)
 
 
 class Snapshots:

@@ -11,8 +11,10 @@ from tessel.values.times import Times
 
 
 class DiskTimes:
-    def __init__(self, path: str, by_name: dict[str, int], folders: Container[str]) -> None:
-        self._path, self._by_name, self._folders = path, by_name, folders
+    def __init__(
+        self, path: str, by_name: dict[str, int], folders: Container[str], lags: dict[str, int]
+    ) -> None:
+        self._path, self._by_name, self._folders, self._lags = path, by_name, folders, lags
         self._texts: dict[tuple[str, bool, bool], bytes] = {}
 
     def text(self, path: str, dates: Dates, *, is_on_disk: bool, is_compared: bool) -> bytes:
@@ -29,7 +31,11 @@ class DiskTimes:
             digests = _digest(files) + (_digest(old) if is_compared else ALL_PASSING)
             pairs = [(new[when], when) for when in sorted(new)]
             anchors = sorted({*dict(pairs).items(), *dict(reversed(pairs)).items()})
-            self._texts[key] = b"%s:%s" % (digests, Times(times, anchors, is_on_disk).encode())
+            lags = {name: lag for name in times if (lag := self._lags.get(part + name))}
+            self._texts[key] = b"%s:%s" % (
+                digests,
+                Times(times, anchors, is_on_disk, lags).encode(),
+            )
         return self._texts[key]
 
 

@@ -33,6 +33,10 @@ def modified(device: int, inode: int, found: int) -> int:
     return int(_get(device, inode, False, found))
 
 
+def changed(device: int, inode: int, found: int) -> int:
+    return int(_get(device, inode, True, found))
+
+
 def _found(status: os.stat_result, is_change: bool) -> int:
     return (status.st_ctime_ns if is_change else status.st_mtime_ns) or 0  # None if made by hand.
 

@@ -16,6 +16,7 @@ class Times(NamedTuple):
     #: Times from this run, each after the last version that was written before it.
     anchors: list[tuple[int, int]]
     is_on_disk: bool  #: Or else they hold only for the files that no task has written.
+    lags: dict[str, int]  #: By how much change times are later, where they differ.
 
     def encode(self) -> bytes:
         return base64.b64encode(squeeze(tuple(self)))
@@ -23,7 +24,7 @@ class Times(NamedTuple):
 
 @lru_cache(maxsize=64)
 def decode(text: bytes) -> Times:
-    return Times(*unsqueeze(base64.b64decode(text))) if text else Times({}, [], False)
+    return Times(*unsqueeze(base64.b64decode(text))) if text else Times({}, [], False, {})
 
 
 def squeeze(value: tuple[Any, ...]) -> bytes:

@@ -38,6 +38,7 @@ class Undated(NamedTuple):
     origin: Origin
     tree: Dated
     is_shared: bool  #: With other tasks, so that only the view can show this one a time.
+    lag: int  #: See `values.times.Times`.
 
 
 @cache
@@ -64,7 +65,7 @@ class Dating:
         made_up = self._make_up({each.origin for each in files if isinstance(each.origin, tuple)})
         if made_up is None:
             return False
-        for path, origin, tree, is_shared in files:
+        for path, origin, tree, is_shared, lag in files:
             when = self._make_past(made_up[origin] if isinstance(origin, tuple) else origin)
             tree.origins[(when - when % self._resolution_ns) / 10**9] = origin
             if isinstance(origin, tuple):
@@ -74,6 +75,7 @@ class Dating:
             if not is_shared:
                 os.utime(path, ns=(when, when), follow_symlinks=False)
                 self._view.canary.saw(when, path)
+            self._view.statuses.show_changed(path, when + lag)
         for tree in (each for each in self.trees if len(each.ends) > 2):
             tree.ends = {end: tree.ends[end] for end in (min(tree.ends), max(tree.ends))}
         return True

@@ -124,16 +124,17 @@ def _real_times(use: Use) -> dict[str, times.Times]:
     return {place: times.decode(text) for (_, _, place), text in pairs}
 
 
-def _origin(use: Use, name: str, real: dict[str, times.Times], order: Order) -> Origin:
+def _origin(use: Use, name: str, real: dict[str, times.Times], order: Order) -> tuple[Origin, int]:
+    """Return it with the lag of the change time."""
     stamp, place = use.catalog.stamp_of(name), name
     while place and place not in real:
         place = place.rpartition("/")[0]
     if (known := real.get(place)) and (known.is_on_disk or not stamp.is_written):  # noqa: SIM102
         if (when := known.by_name.get(name[len(place) :])) is not None:
-            return when
+            return when, known.lags.get(name[len(place) :], 0)
     if stamp.time_ns is not None:
-        return stamp.time_ns
-    return order.place(use.sources[0][0]) - stamp.age, -stamp.later
+        return stamp.time_ns, 0
+    return (order.place(use.sources[0][0]) - stamp.age, -stamp.later), 0
 
 
 class Layout:
@@ -272,7 +273,7 @@ class Layout:
     def passing_times(self) -> Iterator[int]:
         """Yield the inputs' times that are new in each run; see `core.seen_times`."""
         for _, digests, text in self._time_rows:
-            by_name, anchors, _ = times.decode(text)
+            by_name, anchors, _, _ = times.decode(text)
             if digests.endswith(ALL_PASSING):
                 yield from by_name.values()
             elif anchors:
@@ -316,8 +317,8 @@ class Layout:
             self.dating.trees.append(dated)
             path, real = self._view.root + use.real, _real_times(use) if names else {}
             for name in names:
-                its = _origin(use, name, real, self.order)
-                files.append(Undated(path + name, its, dated, use.is_linked))
+                its, lag = _origin(use, name, real, self.order)
+                files.append(Undated(path + name, its, dated, use.is_linked, lag))
         return self.dating.give(files)
 
     def _fill(self, use: Use, path: str) -> None:

@@ -18,6 +18,8 @@ from tessel.worker.files.table import HAS_UNTRACED, Table
 LOCKED_SHARED = "k"  #: An event: a traced program has locked one of the store's files.
 _OF_FOLDER = 4  # Compiled code has got its status.
 _FIELDS = "st_mtime", "st_mtime_ns", "st_ctime", "st_ctime_ns"
+_modified_ns = vars(os.stat_result)["st_mtime_ns"].__get__
+_changed_ns = vars(os.stat_result)["st_ctime_ns"].__get__
 _OF_ALL_FIELDS = "__iter__", "__repr__", "__reduce__", "__eq__", "__ne__", "__hash__"
 #: These only ask whether what they have loaded is out of date.
 _TOOLING = "tessel.", "importlib", "_frozen_importlib", "zipimport", "linecache"
@@ -33,6 +35,8 @@ class Statuses:
         self._ask, self._share = self._library.tessel_view_ask, self._library.tessel_view_share
         self._ask.argtypes = ctypes.c_uint64, ctypes.c_uint
         self._share.argtypes = ctypes.c_char_p, ctypes.c_int64, ctypes.c_int64
+        self._change_time = self._library.tessel_view_change_time
+        self._change_time.argtypes = ctypes.c_uint64, *[ctypes.c_int64] * 3
         #: Returns the inode and the change time of each file that the call was given.
         self.inputs: Callable[[], Container[tuple[int, int]]] = set
         self.finer: dict[int, int] = {}  #: By inode: inputs' times that the disk cannot hold.
@@ -61,6 +65,11 @@ class Statuses:
         """Show a link to one of the store's files as a file of the call's own."""
         self.finer[inode := os.lstat(private).st_ino] = time_ns
         self._share(b"%d" % inode, *divmod(time_ns, 10**9))
+
+    def show_changed(self, private: str, time_ns: int) -> None:
+        """Give an input a change time, until the task changes it."""
+        status = os.lstat(private)
+        self._change_time(status.st_ino, _modified_ns(status), _changed_ns(status), time_ns)
 
     def opening(self, path: str) -> int:
         """Return a number that is greater for a declared file that the call opened later."""
