@@ -229,7 +229,8 @@ def test_the_same_job_name_in_another_folder_leaves_this_one_alone(study):
 @pytest.mark.parametrize("what", ["folder", "placeholder"])
 def test_what_others_do_to_a_pending_path_is_saved(what, study):
     lines = """
-shell = subprocess.Popen("read go; %s", shell=True, stdin=subprocess.PIPE, cwd="m")
+streams = {"stdin": subprocess.PIPE, "stdout": subprocess.DEVNULL}  # Or else the call would wait.
+shell = subprocess.Popen("read go; %s", shell=True, cwd="m", **streams)
 %s
 os.write(shell.stdin.fileno(), b"\\n")
 shell.wait()

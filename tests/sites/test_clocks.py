@@ -105,3 +105,29 @@ def test_files_of_one_tick_are_in_order_for_the_script_and_its_tasks(run):
         print(order(["j", *names]))
     """)
     assert printed == "abcdefghi abcdefghi\nabcdefghij\n"
+
+
+def test_copies_and_undeclared_files_of_one_tick_are_in_order(run):
+    printed = run("""
+        import os, shutil
+        from pathlib import Path
+        from tessel import WriteFile, barrier, task, untracked
+
+        for library in os.environ["LD_PRELOAD"].replace(":", " ").split():
+            untracked(library)  # Tessel's C code, below the simulated disk, sees other times.
+
+        @task
+        def save(path: WriteFile):
+            Path(path).touch()
+
+        def order(names):
+            return "".join(sorted(names, key=os.path.getmtime))
+
+        for name in "abcd":
+            save(name)
+        barrier()
+        for name in "dbca":
+            shutil.copy2(name, name.upper())
+        print(order("DCBA"), task(order)("dcba"))
+    """)
+    assert printed == "ABCD abcd\n"

@@ -89,6 +89,7 @@ class Dates:
         self._of_folder: dict[str, _Timeline] = {}  # For the paths of the latest `reach`.
         # The script's latest files: each with its timeline, its time, and the least that is new.
         self._own: deque[tuple[str, _Timeline, int, int]] = deque(maxlen=_OPEN_AT_ONCE)
+        self._set: deque[tuple[str, int]] = deque(maxlen=_OPEN_AT_ONCE)  # Times that it has set.
         self._wrote_at = 0  # The last version before the script's latest write.
 
     def reach(self, tickets: Mapping[str, int], ranks: int) -> None:
@@ -111,6 +112,12 @@ class Dates:
     def of(self, path: str, ticket: int) -> range:
         """Return the times that a task's files may have, at a path of the latest `reach`."""
         return self._of_folder[os.path.dirname(path)].of(ticket)
+
+    def fix(self, path: str, version: int, later: int, ranks: int) -> int:
+        """Return the time of a done version's file, before it is published."""
+        self.reach({path: max(version, 1)}, ranks := max(ranks, later + 1))
+        span = self.of(path, max(version, 1))
+        return span[-1] - min(later * _STEP_NS, len(span) * later // ranks)
 
     def lineup(self, path: str, version: int, first: int) -> Lineup:
         return Lineup(version, first, self._of_folder[os.path.dirname(path)].of)
@@ -148,8 +155,19 @@ class Dates:
             least = tick - (max(resolution, _DOUBT_NS) if lead else 0)
             self._own.append((path, timeline, timeline.times[-1], least))
 
+    def saw_dating(self, path: str, when: int) -> None:
+        """The script is about to set a time, which may be a true one that it has copied."""
+        is_coarse = any(resolution > _STEP_NS for _, resolution in self._clocks.copy().values())
+        if is_coarse and self.versions_at(path, [when]):
+            self._set.append((path, when))
+
     def date_own_files(self) -> None:
         """Something may be about to look at their times. Those that the script set stay."""
+        for path, when in self._set.copy() if self._set else ():
+            with suppress(OSError, ValueError):
+                if (status := lstat(path)).st_mtime_ns == when - when % 10**9:
+                    self._set.remove((path, when))
+                    true_times.give(status, when, is_change=False)
         for row in self._own.copy() if self._own else ():
             path, timeline, when, least = row
             with suppress(OSError, ValueError):  # Another thread may have taken the row.

@@ -34,6 +34,7 @@ from tessel.paths.undeclared.gifts import Gifts
 from tessel.paths.undeclared.hints import Hints
 from tessel.paths.undeclared.late import LateWrites
 from tessel.paths.undeclared.looks import Looks
+from tessel.paths.undeclared.order import Order
 from tessel.paths.undeclared.past import Past
 from tessel.paths.undeclared.retirer import Retirer
 from tessel.paths.undeclared.writes import Writes
@@ -114,7 +115,7 @@ class Files:
         self.open_files = looks.open_files
         self._twins = twins = Twins(link, table, disk, past)
         writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites, twins)
-        gifts = Gifts(link, past, sites)
+        gifts = Gifts(link, past, sites, Order(past, publisher.dates))
         late = LateWrites(link, disk, table, past, looks)
         self.retirer = Retirer(link, disk, past, written, hints, gifts, writes, late, settle)
         self._scratch = scratch = Scratch(link, table, disk)

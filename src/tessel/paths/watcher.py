@@ -89,7 +89,7 @@ class Watcher:
             "os.truncate": lambda arguments: self._open(arguments[0], os.O_RDWR),
             "os.chmod": on(partial(self._restamp, how=How.CHMOD), 0, 2),
             "os.chown": on(look, 0, 3),
-            "os.utime": on(partial(self._restamp, how=How.UTIME), 0, 3),
+            "os.utime": on(self._date, 0, 1, 2, 3),
             "sqlite3.connect": on(self._connect, 0),
             "mmap.__new__": on(self._map, 0, 2),
             "tessel.umask": lambda arguments: setattr(self._disk, "umask", arguments[0] & 0o777),
@@ -231,6 +231,11 @@ class Watcher:
         # A folder's new mode may shut out what tasks have yet to put there.
         if name := self._look(CONTENTS if how is How.CHMOD else ITSELF, path, folder):
             self._note(how, name)
+
+    def _date(self, path: object, seconds: Any, ns: Any, folder: int | None) -> None:
+        self._restamp(path, folder, How.UTIME)
+        if (seconds or ns) and (name := self._name(path, folder)):
+            self._publisher.dates.saw_dating(name.real, int(ns[1] if ns else seconds[1] * 10**9))
 
     def _ask(self, path: object, folder: int | None) -> None:
         if folder is None:

@@ -58,6 +58,16 @@ class Reading(msgspec.Struct, array_like=True, frozen=True):
     sight: Sight
 
 
+class Shown(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """A file's modification time, as a task's Python code has read it or is to."""
+
+    time_ns: int
+    name: bytes = b""  #: If the file is undeclared.
+    #: How many versions before the call it was written, if the time is made up or given,
+    back: int | None = None
+    later: int = 0  #: and how many of that version's files came later.
+
+
 class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     name: bytes
     sight: Sight  #: With a digest, if it is a folder that the task listed.
@@ -95,6 +105,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     attempt: int = 0  #: If this only says that a helper wrote meanwhile; see `LateWrite`.
     #: If this only says that the task may have read a login's setting: its name and digest.
     variable: tuple[str, bytes] | None = None
+    times: list[Shown] = []  #: If this only says which times the task could compare.
 
     @property
     def is_listing(self) -> bool:

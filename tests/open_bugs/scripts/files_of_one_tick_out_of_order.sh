@@ -1,6 +1,6 @@
-#: Wrong answers
-#: Outputs that reach the disk together have times only microseconds apart. Lustre keeps whole seconds, so there they are equal after the run,
-#: in the script's copies of them, and for a task that does not declare them. Number the files.
+#: Proven limits
+#: Outputs' times can be only microseconds apart, as if tasks took no time. Lustre keeps whole seconds, so there they are equal after the run,
+#: in copies that the script's programs make, and for a task's program if they are undeclared. Number the files.
 #: Shows: FAULT: outputs have equal times
 # On a disk that keeps whole seconds, twelve tasks take over a second each. Line by line, their outputs have twelve times.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

@@ -1,6 +1,6 @@
-#: Wrong answers
-#: A task sees a made-up time on a file that another task wrote and that has not been synced. Declared files are in program order, and
-#: undeclared ones seem newest. Sync the file first.
+#: Proven limits
+#: A task sees a made-up, recent time on another task's output that has not been synced. The script and other calls see other ones. One call's
+#: times are in program order, except for undeclared files as its programs and compiled code see them. Sync the file first.
 #: Shows: another stdout: exit status 0
 """A task and the script ask for the time of one output."""
 

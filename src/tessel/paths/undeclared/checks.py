@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from tessel.paths.names import parents
 from tessel.paths.undeclared.keepers import Keepers, keeping_of
+from tessel.paths.undeclared.order import Order
 from tessel.paths.undeclared.past import Held, Past
 from tessel.protocol.script import Report
 from tessel.protocol.variables import digest_of, is_waived
@@ -25,7 +26,7 @@ from tessel.trees.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Sha
 from tessel.trees.tree import Tree
 from tessel.trees.wildcards import matching
 from tessel.values import origin
-from tessel.values.uses import Deed, Old, Read, Reading, Uses, Write, path_of
+from tessel.values.uses import Deed, Old, Read, Reading, Shown, Uses, Write, path_of
 
 _MAX_REMEMBERED = 200_000
 _DOUBTFUL = Old.ASSUMED, Old.COVERED
@@ -55,6 +56,7 @@ class Cause(Enum):
     UNTRIED = auto()  #: Line by line, one may have.
     TRIED = auto()  #: It has passed a trial for that, but the result is spoilt.
     UNSEEN = auto()  #: It ran a program whose reads are not known.
+    TIME = auto()  #: It read times that were not in program order.
     LOCK = auto()  #: It took this lock, and was not the oldest task.
 
 
@@ -66,6 +68,7 @@ class Stale(NamedTuple):
     patterns: Sequence[str] = ()
     old: Old = Old.NONE
     size: int = 0  #: The right one, for `Cause.SIZE`.
+    times: Sequence[Shown] = ()  #: Those that it read, for `Cause.TIME`.
 
 
 def restamps(write: Write, content: Tree, status: stat_result | None) -> bool:
@@ -125,8 +128,8 @@ class Written:
 class Checker:
     """Checks a run of tasks in program order, with the writes of each laid over the `Past`."""
 
-    def __init__(self, past: Past, written: Written, keepers: Keepers) -> None:
-        self._past, self._written, self.keepers = past, written, keepers
+    def __init__(self, past: Past, written: Written, keepers: Keepers, order: Order) -> None:
+        self._past, self._written, self.keepers, self._order = past, written, keepers, order
         self._ahead: dict[str, tuple[int, Deed, Sight]] = {}
         self._ahead_in: dict[str, set[str]] = {}
         self._modes: dict[str, int] = {}  # Of what those writes put in place.
@@ -171,6 +174,8 @@ class Checker:
             return False
         if not self._ahead:
             return True
+        if any(path_of(each.name) in self._ahead for read in reads for each in read.times):
+            return False
         paths = (r.path for r in reads if r.sight.shape is not Shape.ANYTHING and not r.is_of_size)
         return not any(self._ahead.get(path, (0, None))[1] is Deed.APPEND for path in paths)
 
@@ -244,6 +249,9 @@ class Checker:
                 ):
                     return Stale(path_of(name), False, Cause.RESUME, [])
             return None
+        if read.times and report.floor >= 0:
+            misplaced = self._order.misplaced(read.times, ticket)
+            return Stale(misplaced, False, Cause.TIME, [], times=read.times) if misplaced else None
         if read.program and read.name:
             return Stale(path, False, Cause.OPENED, [])
         if read.locks is not None:

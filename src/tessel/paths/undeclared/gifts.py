@@ -15,6 +15,7 @@ from tessel.paths.history import NEEDS_REPLACED, Left
 from tessel.paths.names import shown
 from tessel.paths.undeclared.checks import Cause, Checker, Settled, Stale
 from tessel.paths.undeclared.keepers import keeping_of
+from tessel.paths.undeclared.order import Order
 from tessel.paths.undeclared.past import Held, Past
 from tessel.protocol.script import Redo, Report
 from tessel.trees import sights
@@ -27,6 +28,7 @@ from tessel.values.uses import (
     Keeping,
     Old,
     Read,
+    Shown,
     Uses,
     decode_reading,
     packed_folder,
@@ -71,6 +73,7 @@ _REASONS = {
     Cause.OPENED: "or may have, on the disk, through a program that Tessel cannot follow",
     Cause.KEPT: "or may have, through a library that had read it before it changed",
     Cause.UNTRIED: "which has changed, so this call has to show that no library keeps it",
+    Cause.TIME: "whose time was out of order. To avoid that, make it a ReadFile",
     Cause.LOCK: "a lock, so its calls now run in order. To avoid that, untrack the lock too",
 }
 
@@ -83,6 +86,7 @@ class _Needs:
     misses: Counter[str] = field(default_factory=Counter)  # Of earlier tasks' writes.
     tries: Counter[str] = field(default_factory=Counter)
     writers: set[int] = field(default_factory=set)
+    times: dict[object, Shown] = field(default_factory=dict)  # Those that it has to be given.
     latest: str = ""  # The path for which it last ran again as the oldest task,
     vain_gifts: int = 0  # and how often it has then had no use for that.
     group: int = 0  # These two are as in `Keeping`.
@@ -96,8 +100,8 @@ class _CannotGive(Exception):
 
 
 class Gifts:
-    def __init__(self, link: Link, past: Past, sites: Sites) -> None:
-        self._link, self._past, self._sites = link, past, sites
+    def __init__(self, link: Link, past: Past, sites: Sites, order: Order) -> None:
+        self._link, self._past, self._sites, self.order = link, past, sites, order
         self._needs: dict[int, _Needs] = {}
         self._blobs: dict[tuple[object, ...], int] = {}  # Of one `plan`.
         self._plans = 0
@@ -116,7 +120,7 @@ class Gifts:
         return [
             each
             for each in stale
-            if each.cause in (Cause.HELD, Cause.IMPORT)
+            if each.cause in (Cause.HELD, Cause.IMPORT, Cause.TIME)
             or seen.get(each.path, ()) != needs.certain.get(each.path)
         ]
 
@@ -227,6 +231,9 @@ class Gifts:
                 raise _CannotGive(each.path, "a library has read it already")
             if each.cause in (Cause.OPENED, Cause.LOGIN):
                 continue
+            if each.cause is Cause.TIME:
+                needs.times |= {shown.name or shown.time_ns: shown for shown in each.times}
+                continue
             if each.cause in _OF_LIBRARIES:
                 needs.group = needs.group if is_oldest else self._plans
                 continue
@@ -284,6 +291,7 @@ class Gifts:
             raise _CannotGive(stale[0].path, "it is out of date there, and too large to send")
         blobs = [self._blob(path, *wanted[path], report.ticket) for path in sorted(wanted)]
         blobs += [self._orders(needs)] if needs.group else []
+        blobs += [self._times(needs, report.ticket)] if needs.times else []
         self._redo.given[report.ticket] = [*blobs, *(() if is_oldest else sorted(needs.writers))]
         if is_oldest:
             needs.certain = {path: held.sight for path, (held, _) in wanted.items()}
@@ -359,6 +367,11 @@ class Gifts:
             gift.reads.append(Read(b"", FOLDER, keeping=orders))
             self._blobs[key] = self._link.put(gift.dump())
         return self._blobs[key]
+
+    def _times(self, needs: _Needs, ticket: int) -> int:
+        gift = Uses()
+        gift.reads.append(Read(b"", FOLDER, times=self.order.real([*needs.times.values()], ticket)))
+        return self._blobs.setdefault((Cause.TIME, ticket), self._link.put(gift.dump()))
 
     def _content(self, path: str, held: Held) -> tuple[Sight, Buffer | Packed]:
         if held.content is not None:

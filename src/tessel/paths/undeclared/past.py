@@ -45,6 +45,7 @@ class Held(NamedTuple):
     part: str = ""  #: and where.
     is_declared: bool = False  #: Whether it is an earlier task's declared output.
     mtime_ns: int | None = None  #: Of content that has been kept.
+    version: int = 0  #: Of a declared output.
 
 
 class Change(NamedTuple):
@@ -367,7 +368,7 @@ class Past:
             (value,) = self._link.fetch([version], partial=True, early=True)
             if isinstance(value, bytes | memoryview):  # Or else its task failed, and left nothing.
                 content, part = Tree(value), steps[0][len(step) :]
-                return Held(sights.in_tree(content, part), None, content, part, True)
+                return Held(sights.in_tree(content, part), None, content, part, True, None, version)
         return None
 
     def _needed_folder(self, path: str, ticket: int) -> bool:

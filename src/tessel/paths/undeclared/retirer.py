@@ -228,7 +228,7 @@ class Retirer:
 
     def _check(self, batch: list[Settled]) -> tuple[int, list[Stale]]:
         """Return how many tasks can retire together, and what the next one read that is stale."""
-        checker = Checker(self._past, self._written, self._keepers)
+        checker = self._new_checker()
         for count, task in enumerate(batch):
             if self.is_void(task.report.ticket):
                 task.uses = Uses()
@@ -280,9 +280,12 @@ class Retirer:
             first, *rest = self._first(_AHEAD_TASKS, _AHEAD_FETCHES, _AHEAD_BYTES)
         self._load(rest)
         with self._disk.lock:
-            self._gifts.plan(first, stale, rest, Checker(self._past, self._written, self._keepers))
+            self._gifts.plan(first, stale, rest, self._new_checker())
         self._gifts.send()
         self._go_back_to(first.report.ticket)
+
+    def _new_checker(self) -> Checker:
+        return Checker(self._past, self._written, self._keepers, self._gifts.order)
 
     def _go_back_to(self, ticket: int) -> None:
         self._late.before_redo(ticket)

@@ -90,6 +90,11 @@ class Dating:
         is_natural = -slack < changed_ns - when < self._now() - self._began_ns + slack
         return None if is_natural and not self._view.statuses.keeps(when, changed_ns) else when
 
+    def meaning_of(self, when: int) -> Origin | None:
+        """Return what a time stands for, if an input was given it."""
+        key = (when - when % self._resolution_ns) / 10**9
+        return next((tree.origins[key] for tree in self.trees if key in tree.origins), None)
+
     @property
     def _is_exact(self) -> bool:
         return not self._ahead_ns and self._resolution_ns == 1

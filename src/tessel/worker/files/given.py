@@ -13,7 +13,7 @@ from tessel.trees import sights, tree
 from tessel.trees.sights import FOLDER, MISSING, Shape, Sight
 from tessel.trees.tree import Packed, Tree
 from tessel.values import locks
-from tessel.values.uses import Deed, Read, Uses
+from tessel.values.uses import Deed, Read, Shown, Uses, path_of
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.stand_ins import OldFiles
 from tessel.worker.files.table import EXPIRING
@@ -70,6 +70,10 @@ class Given:
         found |= {write.path: write.sight for write in gifts}
         return {path: sight.shape is Shape.FOLDER for path, sight in found.items()}
 
+    def times(self, call: Call) -> list[Shown]:
+        """Return those that the script has given for undeclared files."""
+        return self._times(self.choose(call))
+
     def lay(self, layers: list[int], declared: set[str]) -> None:
         above = frozenset().union(*map(with_parents, declared))
         contents = self._merge([self._load(version) for version in layers])
@@ -82,6 +86,9 @@ class Given:
                 self._view.lay(path, None)
         self._hidden -= above
         now = time.time_ns()
+        for each in self._times(layers):
+            if (path := path_of(each.name)) in contents:
+                contents[path] = contents[path][0], each.time_ns
         for rank, (path, (content, when)) in enumerate(contents.items(), -len(contents)):
             if not declared.isdisjoint(with_parents(path)):
                 continue
@@ -89,6 +96,11 @@ class Given:
                 self._view.lay_folder(path)
             else:
                 self._view.lay(path, content, now + rank * _STEP_NS if when is None else when)
+        for each in self._times(layers):
+            path = path_of(each.name)
+            status = sights.status_of(self._view.root * (path in contents) + path)
+            if status and each.name:
+                self._view.statuses.finer[status.st_ino] = each.time_ns
         for write in (w for each in layers if each < 0 for w in self._load(each).writes):
             if write.expires and declared.isdisjoint(with_parents(write.path)):
                 self._view.table.mark(write.path, EXPIRING)
@@ -148,6 +160,10 @@ class Given:
         for path in given:
             (names.add if path in self.sights else names.discard)(os.path.basename(path))
         return names, sorted(map(os.path.basename, given))
+
+    def _times(self, layers: list[int]) -> list[Shown]:
+        reads = (read for each in layers if each < 0 for read in self._load(each).reads)
+        return [each for read in reads for each in read.times]
 
     def _lock(self, private: str, held: list[locks.Lock]) -> None:
         must_write = any(lock.kind != "FLOCK" and not lock.is_shared for lock in held)

@@ -5,14 +5,16 @@ import marshal
 import os
 from collections.abc import Iterable
 from pathlib import Path
+from stat import S_ISREG
 
 from tessel.ambient.installed.replayer import GoneTooFar
 from tessel.protocol.work import Call
 from tessel.trees import tree
-from tessel.trees.sights import MISSING, UNSTEADY
+from tessel.trees.sights import FOLDER, MISSING, UNSTEADY
 from tessel.values import errors
 from tessel.values.codec import Encoding
-from tessel.values.uses import Read, name_of
+from tessel.values.untracked import is_untracked
+from tessel.values.uses import Read, Shown, name_of
 from tessel.worker import rooting
 from tessel.worker.files import footprint, inodes, logins, mentions, stand_ins, untraced
 from tessel.worker.files.collect import Collector, Notes
@@ -27,6 +29,7 @@ from tessel.worker.files.statuses import LOCKED_SHARED
 from tessel.worker.files.table import (
     COPIED,
     DATED,
+    DECLARED,
     DIVERTED,
     FULL,
     HAS_DATES,
@@ -124,6 +127,9 @@ class Sandbox:
         with self._table:
             layout = Layout(description, call, self.view, self._shelf, self._inputs)
             given = self.undeclared.given.folders(call) if self.undeclared.is_busy else {}
+            for each in self.undeclared.given.times(call) if self.undeclared.is_busy else ():
+                if each.back is not None:
+                    layout.dating.anchors.add((call.ticket - each.back, each.time_ns))
             outputs = [use.real for use in layout.uses if use.mode & tree.WRITE]
             try:
                 layout.make(new := NewFolders(description, outputs, given))
@@ -197,6 +203,7 @@ class Sandbox:
             self._sweep()
         self._layout, self._is_tidy, self._old_reads = None, True, []
         self.view.clear()
+        self.view.statuses.shown.clear()
         if self._open_files.logs:
             self._open_files.forget_closed()
             self._table.state[0] = 1  # So that the next call leaves too.
@@ -266,6 +273,8 @@ class Sandbox:
         statuses.sources, statuses.kept = passing | asked, set()
         declared = layout.uses if layout else []
         self.undeclared.add_reads(self._remarks.on_folders(declared, entries))
+        if entries and len(statuses.shown) > 1:
+            self._note_times(call, entries)
         twins = []
         if state & NOTED and self._table.paths_with(inodes.LINKED):
             outputs = [use.real for use in layout.uses if use.mode & tree.WRITE] if layout else []
@@ -311,6 +320,22 @@ class Sandbox:
         self.undeclared.add_reads([Read(names[0], UNSTEADY, twins=names) for names in twins])
         self.undeclared.add_reads(logins.reads(self._table) if state & NOTED else [])
         return faults + self.undeclared.take_faults()
+
+    def _note_times(self, call: Call, entries: dict[str, Entry]) -> None:
+        """Only the script knows where an undeclared file's time belongs among the others."""
+        shown, times = self.view.statuses.shown.copy(), []
+        for path, (flags, found) in entries.items():
+            is_read = found and S_ISREG(found.mode) and not flags & (DECLARED | WRITTEN)
+            if is_read and found and found.inode in shown and not is_untracked(path):
+                times += [Shown(shown.pop(found.inode), name_of(path))] * path.startswith("/")
+        for when in set(shown.values()) if times else ():
+            origin = self._layout.dating.meaning_of(when) if self._layout else None
+            if isinstance(origin, tuple):
+                times.append(Shown(when, b"", call.ticket - origin[0], -origin[1]))
+            elif origin is not None:
+                times.append(Shown(when))
+        if len(times) > 1:
+            self.undeclared.add_reads([Read(b"", FOLDER, times=times)])
 
     def _finish_writing(self) -> None:
         """The view is in force for this, since finalizers are part of the task."""

@@ -40,6 +40,7 @@ class Statuses:
         #: Returns the inode and the change time of each file that the call was given.
         self.inputs: Callable[[], Container[tuple[int, int]]] = set
         self.finer: dict[int, int] = {}  #: By inode: inputs' times that the disk cannot hold.
+        self.shown: dict[int, int] = {}  #: By inode: the times that the call is sure to have read.
         self.sources: set[int] = set()  #: Real times that the call may have copied.
         self.kept: set[int] = set()  #: The real times that its outputs have.
 
@@ -81,16 +82,14 @@ class Statuses:
 
         def getter(field: str) -> Callable[[Any], Any]:
             def get(status: Any) -> Any:
-                if not self._hear(status):
+                if not self._hear(status) or _modified_ns(status) is None:  # It was made by hand.
                     return real[field](status)
                 # An input's own change time only says when it was laid out.
                 key = status.st_ino, real["st_ctime_ns"](status)
                 if "ctime" in field and key not in self.inputs():
                     return real[field](status)
-                seconds, rest = divmod(when := self.finer.get(status.st_ino, 0), 10**9)
-                if rest and real["st_mtime_ns"](status) == when - rest:
-                    return when if field.endswith("_ns") else seconds + rest * 1e-9
-                return real[field.replace("ctime", "mtime")](status)
+                seconds, rest = divmod(when := self._finest(status), 10**9)
+                return when if field.endswith("_ns") else seconds + rest * 1e-9
 
             return get
 
@@ -107,6 +106,11 @@ class Statuses:
         cls.__getitem__ = get_item
         self._library.tessel_view_trust(ctypes.pythonapi.Py_IsInitialized)
 
+    def _finest(self, status: Any) -> int:
+        when = self.finer.get(status.st_ino, 0)
+        found: int = _modified_ns(status) or 0
+        return when if found == when - when % 10**9 else found
+
     def _hearing(self, function: Callable[..., Any]) -> Callable[..., Any]:
         def call(status: Any, *args: Any) -> Any:
             self._hear(status)
@@ -121,4 +125,6 @@ class Statuses:
         if not module.startswith(_TOOLING):
             is_copy = module == "shutil"  # That shows only if it is `kept`.
             self._ask(tuple.__getitem__(status, ST_INO), Asking.MAYBE if is_copy else Asking.SURE)
+            if not is_copy:
+                self.shown.setdefault(status.st_ino, self._finest(status))
         return not module.startswith(_TOOLING)

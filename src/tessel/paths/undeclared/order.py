@@ -1,0 +1,66 @@
+"""Whether the times that a task read of undeclared files were in program order with its others."""
+
+import math
+from itertools import pairwise
+
+from tessel.paths import true_times
+from tessel.paths.dates import Dates, this_run
+from tessel.paths.undeclared.past import Past
+from tessel.trees import sights
+from tessel.trees.tree import FRESH
+from tessel.values import origin
+from tessel.values.uses import Shown, path_of
+
+_Row = tuple[tuple[float, int], int]  # A rank, and the time that was shown.
+
+
+class Order:
+    """It takes a call's times and its ticket. All earlier writes to those files have been made."""
+
+    def __init__(self, past: Past, dates: Dates) -> None:
+        self._past, self._dates = past, dates
+
+    def misplaced(self, times: list[Shown], ticket: int) -> str | None:
+        """Return one of the undeclared paths, unless all is in order."""
+        truths = ((self._truth(each, ticket), each.time_ns) for each in times)
+        rows = sorted((self._rank(truth, ticket), shown) for truth, shown in truths)
+        if all(a[1] < b[1] or a[0] == b[0] or _may_be_copy(a, b) for a, b in pairwise(rows)):
+            return None
+        return path_of(max(each.name for each in times))
+
+    def real(self, times: list[Shown], ticket: int) -> list[Shown]:
+        """Return all but pending inputs' times, each with its place if that is in this run."""
+        real = []
+        for each in (self._truth(each, ticket) for each in times if each.name or each.back is None):
+            path, when = path_of(each.name), each.time_ns
+            if each.back is not None:
+                when = self._dates.fix(path, ticket - each.back, each.later, len(times))
+            version = self._dates.versions_at(path, [when]).get(when)
+            real.append(Shown(when, each.name, None if version is None else ticket - version))
+        return real
+
+    def _truth(self, shown: Shown, ticket: int) -> Shown:
+        if not shown.name:
+            return shown
+        held = self._past.at(path := path_of(shown.name), ticket)
+        place, when = held.place, held.mtime_ns
+        if held.version and held.content:
+            stamp = held.content.stamps.get(held.part, FRESH)
+            if stamp.is_written and stamp.time_ns is None:
+                return Shown(0, shown.name, ticket - held.version + stamp.age, stamp.later)
+            place, when = None if stamp.is_written else path, stamp.time_ns
+        if place and (status := sights.status_of(place)):
+            when = true_times.of(status, is_change=False)
+        return shown if when is None else Shown(when, shown.name)
+
+    def _rank(self, truth: Shown, ticket: int) -> tuple[float, int]:
+        if truth.back is not None:
+            return ticket - truth.back, -truth.later
+        path, when = path_of(truth.name) if truth.name else origin.directory, truth.time_ns
+        outside = -math.inf if when < this_run().start else math.inf
+        return self._dates.versions_at(path, [when]).get(when, outside), when
+
+
+def _may_be_copy(first: _Row, second: _Row) -> bool:
+    """A file that is on disk has the time that a pending copy's stands for."""
+    return first[1] == second[1] and (first[0][1] > 0) != (second[0][1] > 0)
