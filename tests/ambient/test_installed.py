@@ -12,6 +12,7 @@ import pytest
 from tests.support.cases import Case, check_case, lines_named, read_table
 from tests.support.scripts import (
     EMBEDDED,
+    ORACLE,
     PYTHON,
     SCRIPT,
     assert_same,
@@ -137,3 +138,19 @@ def test_draw_goes_on_from_a_seeding_that_was_not_foreseen(library, body, ending
 
     assert stopped.stdout == "" and (SCRIPT, 6) in lines_named(stopped.stderr), str(stopped)
     assert_same(expected, again)
+
+
+@pytest.mark.parametrize("method", ["fill", "compute", "slide", "choose", "append", "register"])
+def test_tasks_first_change_on_the_side_stops_the_job_and_is_then_right(method, site, tmp_path):
+    script = f"""
+        import sys; sys.path.append({str(site)!r})
+        import icesheet, tessel
+        change = tessel.task(lambda run: run.{method}(4))
+        print(int(change(icesheet.Run())), icesheet.show(), tessel.task(lambda: icesheet.show())())
+    """
+    write_files(tmp_path, {SCRIPT: script})
+
+    stopped, outcome = EMBEDDED.run(tmp_path), EMBEDDED.run(tmp_path)
+
+    assert stopped.stdout == "" and "run the same command again" in stopped.stderr, str(stopped)
+    assert_same(ORACLE.run(tmp_path), outcome)

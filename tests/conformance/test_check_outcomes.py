@@ -1,11 +1,12 @@
 """`--check` compares a normal run with one line by line, and nobody sees either of them."""
 
+import os
 import socket
 
 import pytest
 
 from tests.support.cases import lines_named, with_imports
-from tests.support.scripts import CHECK, SCRIPT
+from tests.support.scripts import CHECK, EMBEDDED, SCRIPT
 
 #: No other rule can find this difference.
 WHERE = "is_here = int(task(lambda: os.getpid())()) == os.getpid()\n"
@@ -75,3 +76,25 @@ def test_an_untracked_file_is_changed_once(tmp_path):
     run = check(tmp_path, "print(1, file=open(tessel.untracked('log'), 'a'))")
     assert "not compared" in run.stderr
     assert (tmp_path / "log").read_text() == "1\n"
+
+
+def test_a_named_pipe_is_written_once(tmp_path_factory, tmp_path):
+    os.mkfifo(pipe := tmp_path_factory.mktemp("pipes") / "pipe")
+    with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)) as reader:
+        check(tmp_path, "Path(sys.argv[1]).write_text('1')", str(pipe))
+        assert reader.read() == "1"
+
+
+def test_the_next_run_undoes_a_rehearsal_that_was_killed(tmp_path):
+    source = """
+print(task(abs)(-2), file=open("log", "a"), end="", flush=True)
+if os.environ.get("SPARED", str(os.getppid())) != str(os.getppid()):
+    os.system(f"kill -9 {os.getppid()} {os.getpid()}")
+"""
+    (tmp_path / SCRIPT).write_text(with_imports(source))
+    (tmp_path / "log").write_text("1")
+
+    assert CHECK.run(tmp_path, env={"SPARED": str(os.getpid())}).status == -9
+    assert (tmp_path / "log").read_text() == "12"
+    assert EMBEDDED.run(tmp_path).status == 0
+    assert (tmp_path / "log").read_text() == "12"

@@ -26,7 +26,6 @@ from tessel.ambient.installed import (
     importing,
     packages,
     places,
-    purposes,
     results,
     seedings,
     settings,
@@ -37,6 +36,7 @@ from tessel.ambient.standard_input import Bait
 from tessel.ambient.tables import ABSENT, Snapshot
 from tessel.values import codec, errors, hooks, origin, threads
 from tessel.values._guard import Guard
+from tessel.values.parts import is_stream
 from tessel.values.residue import Settings
 
 #: Among the watched names, for `ambient.data`: before the dotted name of a function that a task
@@ -234,23 +234,21 @@ def _matters(table: str, value: Any, old: Any) -> bool:
 
 
 def _tell_settings(expected: list[str]) -> None:
-    """Elsewhere only a plain value that has replaced another is surely no lazy start."""
+    """Outside those packages, what may be a library's lazy start stays in this worker."""
     if not (found := settings.current()):
         return
     wanted = packages.used_by(expected)
-    sure = [path for path, value in found if settings.was_there(path) and _is_option(value)]
+    # A generator that takes another's place is a seeding.
+    sure = [
+        p for p in settings.callers() if not (settings.was_there(p) and is_stream(places.find(p)))
+    ]
     left = [(p, value) for p, value in found if p in sure or p[0].partition(".")[0] in wanted]
     lost = [path for path, value in left if not patches.can_travel((path, value))]
-    if stranded := list(filter(settings.was_there, lost)):
+    if stranded := [path for path in lost if path in sure or settings.was_there(path)]:
         hooks.tell("settings", b"", list(map(places.describe, stranded)))
     elif left := [each for each in left if each[0] not in lost]:
         hooks.tell("settings", b"".join(codec.encode([left])), list(map(places.describe, sure)))
         settings.put_back([path for path, _ in left])
-
-
-def _is_option(value: tuple[Any, ...]) -> bool:
-    is_other = not value or callable(value[0]) or type(value[0]) in (list, set)
-    return not is_other and purposes.is_plain(value)
 
 
 def _watch(name: str) -> None:

@@ -93,7 +93,7 @@ class Outcomes:
                 child.send_signal(signal.SIGINT)
                 child.wait()
                 with rehearsals.taking_back(job, print_notice) as paths:
-                    left = {path: _content(path) for path in paths}
+                    left = {path: _content(path) for path in paths if "/__pycache__" not in path}
             if status == -signal.SIGKILL:
                 raise _NotCompared(
                     "it would repeat what cannot be undone, as on a server or an untracked path"

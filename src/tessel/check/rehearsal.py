@@ -7,7 +7,9 @@ It kills itself before it would do anything that cannot be undone.
 import json
 import os
 import signal
+import stat
 import sys
+import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -23,6 +25,7 @@ from tessel.undo import rehearsals
 from tessel.values import untracked
 
 NORMAL, SEQUENTIAL = "normal", "sequential"
+_GROUP, _BEGAN = os.getpid(), time.time()
 
 
 def main() -> None:
@@ -49,13 +52,18 @@ def main() -> None:
 
 
 def _end(*_: object) -> None:
-    signal.raise_signal(signal.SIGKILL)
+    os.killpg(_GROUP, signal.SIGKILL)
 
 
 def _end_if_seen(event: str, arguments: tuple[Any, ...]) -> None:
     if event == "socket.sendto":
         _end()
-    elif event in ("os.kill", "os.killpg") and arguments[0] and arguments[1]:
+    elif event == "open" and type(arguments[0]) is not int:
+        with suppress(OSError), hooks.unwatched, undo.paused():
+            status = os.stat(arguments[0])
+            if stat.S_ISFIFO(status.st_mode) and status.st_ctime < _BEGAN:
+                _end()
+    elif event in ("os.kill", "os.killpg") and arguments[0] not in (0, _GROUP) and arguments[1]:
         with suppress(psutil.NoSuchProcess), hooks.unwatched:
             target = psutil.Process(abs(arguments[0]))
             if psutil.Process() not in (target, *target.parents()):

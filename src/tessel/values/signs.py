@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from tessel.values import definitions, digests, outlines, reducers
+from tessel.values.compare import is_cache
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS
 
@@ -42,8 +43,8 @@ def signs(root: Any) -> Signs:
 
 
 def differ(old: Signs, new: Signs) -> bool:
-    """An attribute that a library has set for the first time may only be a cache."""
-    return any(old[key] != new[key] for key in old.keys() & new.keys())
+    both = {owner for owner, _ in old.keys() & new.keys()}
+    return any(old.get(key) != new.get(key) for key in old.keys() | new.keys() if key[0] in both)
 
 
 def _attributes(item: Any) -> dict[str, Any]:
@@ -53,7 +54,9 @@ def _attributes(item: Any) -> dict[str, Any]:
     found = reducers.attributes(item)
     if is_user_class(type(item)):
         return found
-    return {name: each for name, each in found.items() if name[:1] != "_" and each is not None}
+    is_lazy = hasattr(type(item), "__getattr__")  # It may keep each function that it looks up.
+    public = {n: e for n, e in found.items() if n[:1] != "_" and not (is_lazy and callable(e))}
+    return {name: each for name, each in public.items() if not is_cache(type(item), name, None)}
 
 
 def _compiled_attributes(item: Any) -> Iterator[tuple[str, object]]:
@@ -62,5 +65,5 @@ def _compiled_attributes(item: Any) -> Iterator[tuple[str, object]]:
         for name, member in vars(base).items():
             if type(member) in (GetSetDescriptorType, MemberDescriptorType) and name[:1] != "_":
                 with contextlib.suppress(Exception):
-                    if type(value := member.__get__(item)) in ATOMS and value is not None:
+                    if type(value := member.__get__(item)) in ATOMS:
                         yield name, value

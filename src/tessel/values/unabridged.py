@@ -9,7 +9,9 @@ A library's pickle is always used. Only the public data that it leaves out is la
 """
 
 import copyreg
+import functools
 import itertools
+import pickle
 import sys
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -67,7 +69,7 @@ def reduce_librarys(value: Any) -> Any:
     return (
         maker,
         arguments,
-        (setter or reducers.set_state, state, left_out),
+        ((maker, arguments), setter or reducers.set_state, state, left_out),
         items,
         pairs,
         _complete,
@@ -122,14 +124,28 @@ def _is_data(item: Any, depth: int) -> bool:
     return is_plain and not (cls is int and item in _ADDRESSES)
 
 
-def _complete(value: Any, parts: tuple[Any, Any, dict[str, Any]]) -> None:
-    """What the library has made anew, and not left blank, may be tied to the rest of the copy."""
-    setter, state, left_out = parts
+def _complete(value: Any, parts: tuple[Any, Any, Any, dict[str, Any]]) -> None:
+    """What differs in each copy, as a descriptor does, stays as the library has made it."""
+    (maker, arguments), setter, state, left_out = parts
+    made = _filled(value, setter, state)
+    others = functools.cache(lambda: _filled(maker(*arguments), setter, state))
+    for name, item in left_out.items():
+        own: Any = made.get(name)
+        if _has_same_form(item, own):  # The rest of the copy may point into it.
+            own[...] = item
+        elif name not in made or (
+            _is_data(own, 3)
+            and pickle.dumps(item) != (mark := pickle.dumps(own))
+            and (own is None or mark == pickle.dumps(others().get(name)))
+        ):
+            made = made | {name: item}
+    reducers.set_attributes(value, made)
+
+
+def _filled(copy: Any, setter: Any, state: Any) -> dict[str, Any]:
     if state is not None:
-        setter(value, state)
-    made = reducers.attributes(value)
-    blanks = (n for n in left_out if type(e := made.get(n)) in (*ATOMS, *_CONTAINERS) and not e)
-    reducers.set_attributes(value, made | {name: left_out[name] for name in blanks})
+        setter(copy, dict(state) if type(state) is dict else state)
+    return dict(reducers.attributes(copy))
 
 
 def _make(maker: Any, arguments: tuple[Any, ...]) -> Any:
@@ -141,19 +157,13 @@ def _make(maker: Any, arguments: tuple[Any, ...]) -> Any:
 
 def _fill(value: Any, parts: tuple[Any, ...]) -> None:
     (maker, arguments), (setter, state), order, sent, marks = parts
-
-    def filled(copy: Any) -> dict[str, Any]:
-        if state is not None:
-            setter(copy, dict(state) if type(state) is dict else state)
-        return reducers.attributes(copy)
-
-    made = filled(value)
+    made = _filled(value, setter, state)
     if id(value) in _found:
         _found.remove(id(value))
         return
     numbers = [n for n, e in sent.items() if type(e) is type(made.get(n)) is int and made[n] != e]
     if any(map(made.get, numbers)):  # A handle, such as a descriptor, differs in each copy.
-        other = filled(maker(*arguments))
+        other = _filled(maker(*arguments), setter, state)
         sent |= {name: made[name] for name in numbers if other.get(name) != made[name]}
     for name, item in sent.items() if marks else ():
         if _has_same_form(item, made.get(name)):  # What was made anew may point into it.

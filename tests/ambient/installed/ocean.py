@@ -137,3 +137,8 @@ def blow(speed):
 def stress(drag):
     _work[:] = drag * _wind + 1
     return _work.tolist()
+
+
+def flood(value):
+    valve.set_flow(value)
+    return value

@@ -1,7 +1,7 @@
-#: Wrong answers
-#: A routine in a task adds an entry to an installed library, or first sets one of its options, on the side. That stays
-#: in the worker. Make the change in the script.
-#: Shows: another stdout: exit status 0
+#: Correct scripts that are refused
+#: A routine in a task changes an installed library on the side, or takes a serial number from it, as NetworkX's do. The
+#: job stops, and the same command then waits for that task. Make the change in the script.
+#: Shows: a task leaves .*_resolvers.twice changed
 """A task registers a resolver through an object that it is given."""
 
 from omegaconf import OmegaConf

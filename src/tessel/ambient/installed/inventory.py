@@ -1,16 +1,19 @@
 """What installed libraries' Python code holds, and each change to it, whichever call has made that.
 
-It has the globals of their modules, and the classes, objects, containers, closures and small
-arrays that those lead to. A survey goes further, and takes a thousand times as long.
+It has the globals of their modules, and the classes, objects, containers, closures and arrays that
+those lead to. Behind a private name it leaves out large and deep tables, where libraries keep their
+caches. A survey goes further, and takes a thousand times as long.
 """
 
 import collections
+import contextlib
 import contextvars
+import pickle
 import re
 import sys
 import threading
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from tessel.ambient.installed import _inventory, packages, places, setters
@@ -22,8 +25,9 @@ from tessel.values.modules import by_class
 #: Places that are each process's own affair, by their names.
 HARMLESS = re.compile(r"^__|cache|memo(?!ry)|lock$|warned|init(ed|iali[sz]ed)|loaded", re.I)
 _DEPTH, _MOST_ENTERED, _MOST_ITEMS = 6, 64, 1024
+_SMALL_BYTES = 2**14
 _ATOMS = {str, bytes, int, float, complex, bool, types.NoneType}
-_CONTAINERS = list, set, types.CellType, contextvars.ContextVar
+_CONTAINERS = *places.SEQUENCES, tuple, types.CellType, contextvars.ContextVar
 _NAMESPACES = dict, threading.local, types.SimpleNamespace, collections.UserDict
 #: Tessel's own threads use these.
 _TESSELS = {"psutil", "msgspec", "xxhash", "uvloop", "cryptography", "_cffi_backend"}
@@ -38,6 +42,22 @@ class Change(NamedTuple):
     shared: Path
 
 
+class _Frame:
+    """A public frame, tensor or the like, whose cells no path leads to. It changes as a whole."""
+
+    def __init__(self, path: Path, value: Any) -> None:
+        self._path, self._value, self._pickle = path, value, pickle.dumps(value)
+
+    def changes(self, top: Path) -> Iterator[Change]:
+        from tessel.values.compare import difference  # Not earlier: it imports NumPy.
+
+        path, value, before = self._path, self._value, self._pickle
+        if not hooks.is_pending(value):
+            self._pickle = pickle.dumps(value)
+        if self._pickle != before and difference(old := pickle.loads(before), value) is not None:
+            yield Change(path, places.find(path[:-1]), old, value, top or path)
+
+
 class _Group:
     """What imports have made, or else one later value."""
 
@@ -46,7 +66,17 @@ class _Group:
         self.before: list[dict[Any, Any]] = []
         self.storages: list[Any] = []
         self.marks = bytearray()
+        self.hashes: dict[int, int] = {}  #: Of large or scattered arrays, by position.
+        self.frames: list[_Frame] = []
         self.seen: dict[int, Any] = {}
+
+    def changed(self) -> list[int]:
+        found = _inventory.changed(self.storages, self.marks)
+        for at, old in self.hashes.items():
+            if not hooks.is_pending(array := self.holders[at][1]) and (new := _hash(array)) != old:
+                self.hashes[at] = new
+                found.append(at)
+        return found
 
 
 class Inventory:
@@ -54,10 +84,27 @@ class Inventory:
         self._groups: dict[Path, _Group] = {(): _Group()}
         self.holders = self._groups[()].holders
         self._modules: set[str] = set()
+        self._is_busy = False  # Looking at an object may import a module, which leads back here.
         #: By package, those that the modules and classes have.
         self.functions: dict[str, list[types.FunctionType]] = collections.defaultdict(list)
 
     def add_modules(self) -> None:
+        self._unless_busy(self._add_modules)
+
+    def changes(self) -> list[Change]:
+        """Return those since the last time."""
+        return self._unless_busy(self._changes) or []
+
+    def _unless_busy(self, look: Callable[[], list[Change] | None]) -> list[Change] | None:
+        if self._is_busy:
+            return None
+        self._is_busy = True
+        try:
+            return look()
+        finally:
+            self._is_busy = False
+
+    def _add_modules(self) -> None:
         new = [(n, m) for n, m in [*sys.modules.items()] if n not in self._modules]
         self._modules.update(name for name, _ in new)
         group, roots = self._groups[()], []
@@ -71,19 +118,22 @@ class Inventory:
                 group.seen.update((id(each), each) for each in (names, *held))
         self._add(group, roots)
 
-    def changes(self) -> list[Change]:
-        """Return those since the last time."""
+    def _changes(self) -> list[Change]:
         found = [
             change
             for top, group in [*self._groups.items()]
-            for at in _inventory.changed(group.storages, group.marks)
+            for at in group.changed()
             for change in _compare(group, at, top)
         ]
+        for top, group in [*self._groups.items()]:
+            found += (change for frame in group.frames for change in frame.changes(top))
         for top in {change.shared for change in found}:
             self._groups.pop(top, None)
             is_named = type(top[-1]) is str and top[-1] != places.WHOLE
-            has_room = len(self._groups) < _MOST_ENTERED
-            if is_named and has_room and _is_small(value := places.find(top)):
+            has_room, value = len(self._groups) < _MOST_ENTERED, is_named and places.find(top)
+            if callable(value) or not _is_entered(type(value)):
+                continue
+            if places.is_public(top) or (has_room and _is_small(value)):
                 self._add(self._groups.setdefault(top, _Group()), [(top, value)])
         return found
 
@@ -105,22 +155,35 @@ class Inventory:
                 continue
             if issubclass(cls, type) and not packages.of(owner):
                 continue
-            if places.is_array(cls) and not _may_hold_settings(owner):
+            if places.is_array(cls) and not owner.flags.writeable:
                 continue
-            storage = places.storage(owner)
-            if storage is owner and _length(owner) > _MOST_ITEMS:
+            if places.is_frame(cls) and places.is_public(path):
+                with contextlib.suppress(Exception):  # Or else its attributes have to do.
+                    group.frames.append(_Frame(path, owner))
+                    continue
+            storage, is_array = places.storage(owner), places.is_array(cls)
+            if storage is owner and _is_private_store(path, owner):
                 continue
             seen[id(storage)] = storage
-            group.holders.append((path, owner))
-            group.before.append(entries := places.entries(owner))
-            group.storages.append(storage)
-            if len(path) < _DEPTH and (storage is not owner or len(entries) <= _MOST_ENTERED):
-                unvisited += [
-                    ((*path, key), value)
-                    for key, value in entries.items()
-                    if _is_entered(type(value)) and id(value) not in seen and cls not in (list, set)
-                    if type(key) is str and (callable(value) or not HARMLESS.search(key))
-                ]
+            is_large = is_array and (owner.nbytes > _SMALL_BYTES or not owner.flags.forc)
+            if is_large or cls in places.BUFFERS:
+                group.hashes[len(group.holders)], storage = _hash(owner), None
+            if cls is not tuple:
+                group.holders.append((path, owner))
+                group.before.append(places.entries(owner))
+                group.storages.append(storage)
+            if is_array or (cls in places.SEQUENCES and cls is not list):
+                continue
+            inside = places.inside(owner)
+            is_near = len(path) < _DEPTH and (storage is not owner or len(inside) <= _MOST_ENTERED)
+            is_public = places.is_public(path)
+            unvisited += [
+                ((*path, key), value)
+                for key, value in (inside.items() if is_near or is_public else ())
+                if _is_entered(type(value)) and id(value) not in seen
+                if type(key) is str or (is_public and type(key) in _ATOMS)
+                if callable(value) or not HARMLESS.search(str(key))
+            ]
         # Only new marks may be made here, or a change to an older holder would be lost.
         _inventory.changed(group.storages[len(group.marks) // 16 :], marks := bytearray())
         group.marks += marks
@@ -130,7 +193,7 @@ def _compare(group: _Group, at: int, top: Path) -> Iterator[Change]:
     (path, owner), before = group.holders[at], group.before[at]
     if hooks.is_pending(owner):
         return
-    if group.storages[at] is owner and _length(owner) > _MOST_ITEMS:  # It only ever grows.
+    if group.storages[at] is owner and _is_private_store(path, owner):  # It only ever grows.
         group.storages[at], group.before[at], group.holders[at] = None, {}, (path, None)
         return
     now = group.before[at] = places.entries(owner)
@@ -158,16 +221,22 @@ def is_same(one: Any, other: Any, depth: int = _DEPTH) -> bool:
 def _is_entered(cls: type) -> bool:
     if cls in (*_CONTAINERS, types.FunctionType, classmethod, staticmethod, property):
         return True
-    if issubclass(cls, (*_NAMESPACES, type)) or places.is_array(cls):
+    if issubclass(cls, (*_NAMESPACES, type)) or places.is_any_array(cls):
         return True
     has_places = bool(cls.__dictoffset__ or places.slots_of(cls))
     return has_places and not issubclass(cls, types.ModuleType) and bool(packages.of(cls))
 
 
-def _may_hold_settings(array: Any) -> bool:
-    """A larger one would make each call dearer."""
-    is_simple = array.flags.writeable and array.flags.forc and array.dtype.kind in "biufc"
-    return bool(is_simple and array.size <= _MOST_ENTERED)
+def _hash(array: Any) -> int:
+    if type(array) in places.BUFFERS:
+        return hash(bytes(array))
+    from tessel.values import pages  # Not earlier: it imports NumPy.
+
+    return hash(array.tobytes()) if array.dtype.hasobject else pages.content_hash(array)
+
+
+def _is_private_store(path: Path, container: Any) -> bool:
+    return _length(container) > _MOST_ITEMS and not places.is_public(path)
 
 
 def _holds_data(cell: types.CellType) -> bool:
@@ -177,11 +246,11 @@ def _holds_data(cell: types.CellType) -> bool:
 def _length(item: Any) -> int:
     if issubclass(type(item), dict):
         return dict.__len__(item)
-    return len(item) if type(item) in (list, set) else 0
+    return len(item) if type(item) in (*places.SEQUENCES, tuple) else 0
 
 
 def _is_small(value: Any) -> bool:
     """Say whether a new value is like a table of options, and not like a pool or a parser."""
-    if callable(value) or not _is_entered(type(value)) or _length(value) > _MOST_ENTERED:
+    if _length(value) > _MOST_ENTERED:
         return False
     return all(type(e) in (*_ATOMS, dict, list, tuple) for e in places.entries(value).values())

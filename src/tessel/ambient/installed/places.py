@@ -3,6 +3,8 @@
 A *path* is a module's name and then keys. Following one runs none of the library's code.
 """
 
+import array
+import collections
 import contextlib
 import contextvars
 import gc
@@ -16,7 +18,11 @@ from tessel.values.modules import by_class
 
 Path = tuple[Any, ...]
 WHOLE = "[:]"  #: The one key of a list, a set, an array, a closure's cell and a context variable.
+CELLS = "[...]"  #: It leads from an array of a subclass to a plain view of it.
+BUFFERS = bytearray, array.array
+SEQUENCES = list, set, collections.deque, *BUFFERS
 _tokens: dict[Any, Any] = {}
+_views: dict[int, tuple[Any, Any]] = {}  # By the id of such an array: it, and its view.
 
 
 def storage(owner: Any) -> Any:
@@ -36,15 +42,26 @@ def is_array(cls: type) -> bool:
     return cls is getattr(sys.modules.get("numpy"), "ndarray", None)
 
 
+def is_any_array(cls: type) -> bool:
+    return any(map(is_array, cls.__mro__))
+
+
+@by_class
+def is_frame(cls: type) -> bool:
+    return not is_any_array(cls) and any(
+        callable(vars(each).get("__array__")) for each in cls.__mro__
+    )
+
+
 def entries(owner: Any) -> dict[Any, Any]:
     """Return a copy."""
     cls = type(inner := storage(owner))
     if issubclass(cls, dict):
         return inner.copy() if cls is dict else dict(dict.items(inner))
-    if cls is list or cls is set:
-        return {WHOLE: owner.copy()}
+    if cls in SEQUENCES:
+        return {WHOLE: owner.copy() if cls is set else [*owner]}
     if is_array(cls):
-        return {WHOLE: owner.tobytes()}
+        return {WHOLE: owner.ravel().tolist() if owner.dtype.hasobject else owner.tobytes()}
     if cls is contextvars.ContextVar:
         return {WHOLE: owner.get(ABSENT)}
     if cls is types.CellType:
@@ -58,18 +75,38 @@ def entries(owner: Any) -> dict[Any, Any]:
     return found
 
 
+def inside(owner: Any) -> dict[Any, Any]:
+    """Return what a path can go on to."""
+    if (cls := type(owner)) is list or cls is tuple:
+        return dict(enumerate(owner))
+    if is_any_array(cls) and not is_array(cls):
+        plain = sys.modules["numpy"].ndarray
+        view = _views.setdefault(id(owner), (owner, plain.view(owner, plain)))[1]
+        return entries(owner) | {CELLS: view}
+    return entries(owner)
+
+
+def is_public(path: Path) -> bool:
+    return not any(type(key) is str and key.startswith("_") for key in path[1:])
+
+
 def find(path: Path) -> Any:
     found: Any = sys.modules.get(path[0], ABSENT)
     for key in path[1:]:
-        found = entries(found).get(key, ABSENT)
+        found = (entries if type(key) is str and key == WHOLE else inside)(found).get(key, ABSENT)
     return found
 
 
 def write(owner: Any, key: Any, value: Any) -> None:
     cls = type(owner)
-    if cls is list or cls is set:
+    if cls is array.array:
+        owner[:] = cls(owner.typecode, value)
+    elif cls in SEQUENCES:
         owner.clear()
-        (owner.extend if cls is list else owner.update)(value)
+        (owner.update if cls is set else owner.extend)(value)
+    elif is_array(cls) and owner.dtype.hasobject:
+        for at, item in enumerate(value):
+            owner.flat[at] = item
     elif is_array(cls):
         owner[...] = cls(owner.shape, owner.dtype, value)
     elif cls is contextvars.ContextVar:
@@ -98,7 +135,7 @@ def set_variable(variable: contextvars.ContextVar[Any], value: Any) -> None:
 
 
 def describe(path: Path) -> str:
-    return ".".join(str(key) for key in path if key not in (WHOLE, "()"))
+    return ".".join(str(key) for key in path if key not in (WHOLE, CELLS, "()"))
 
 
 @by_class

@@ -11,6 +11,7 @@ import enum
 import functools
 import inspect
 import os
+import re
 import sys
 import types
 from collections.abc import Iterator
@@ -26,6 +27,7 @@ _PLAIN = str, bytes, int, float, complex, types.NoneType, enum.Enum, os.PathLike
 _DEFINITIONS = type, types.FunctionType, types.BuiltinFunctionType
 _ADDING, _STORING = {"append", "add", "extend", "insert"}, {"update", "setdefault", "set"}
 _CONSTRUCTORS = "__init__", "__new__", "__setstate__", "__post_init__"
+_MANGLED = re.compile(r"^_[A-Z]\w*?(?=__)")  # What Python puts before a class's `__name`.
 _found: dict[tuple[str, frozenset[str]], tuple[list["_Store"], bool]] = {}
 
 
@@ -37,32 +39,38 @@ class _Store(NamedTuple):
     constant: Any
     is_inside: bool  #: Whether it is to an entry of what the place holds.
     is_own: bool  #: Whether it is a method's, to its own object.
+    is_derived: bool  #: Whether the value is worked out from such a parameter.
 
 
-def is_setting(change: Change, functions: dict[str, list[types.FunctionType]]) -> bool:
-    old, new = change.old, change.new
-    if type(change.owner) in (list, set):
-        new = [each for each in new if not any(each is other for other in old)]
+Functions = dict[str, list[types.FunctionType]]  #: See `Inventory`.
+
+
+def is_setting(change: Change, functions: Functions) -> bool:
+    old, new, name = change.old, change.new, str(change.path[-1])
+    if places.is_array(type(change.owner)):  # To send scratch space does no harm, but a stop does.
+        return not hooks.in_worker or is_callers(change, functions)
+    if _is_public_frame(change):
+        return True
+    if type(change.owner) in places.SEQUENCES:
+        had = set(map(id, old))
+        new = [each for each in new if id(each) not in had]
         old = ABSENT if len(change.new) > sum(each is not None for each in old) else old
+    if "cached" in type(inspect.getattr_static(type(change.owner), name, None)).__name__.lower():
+        return False
     if new is ABSENT:
         return is_plain(old) and not _is_librarys_code(old)
     if _is_librarys_code(new) and (old is ABSENT or old is None or _is_local(new)):
         return False
     if (old is ABSENT or old is None) and _is_changed_copy(change):
         return True
-    stores, is_returned = _stores_into(change, functions)
-    if places.is_array(type(change.owner)):  # To send scratch space does no harm, but a stop does.
-        return not hooks.in_worker or any(store.is_given for store in stores)
-    stores = [s for s in stores if s.constant is ABSENT or s.adds or is_same(s.constant, new)]
-    is_entry = isinstance(change.owner, dict)
-    if is_entry or change.path[-1] != places.WHOLE:
-        stores = [store for store in stores if store.is_inside == is_entry]
+    stores, is_returned = _stores_of(change, functions), _stores_into(change, functions)[1]
     if _is_private(change.path) and (old is ABSENT or old is None or not is_plain(new)):
         return any(store.is_given and store.is_own for store in stores)
-    if any(store.is_given for store in stores):
+    if any(map(_is_setters, stores)):
         return True
     if not stores:  # It was stored by `setattr`, or under another name.
-        is_entry = type(change.owner) is dict and type(change.path[-1]) is str
+        is_option = places.is_public(change.path) and packages.has_instances(type(change.owner))
+        is_entry = is_option or (type(change.owner) is dict and type(change.path[-1]) is str)
         return is_plain(new) and (old is not ABSENT or (is_entry and isinstance(new, _PLAIN)))
     if not is_plain(new) and (type(new) is not type(old) or callable(new)):
         return False
@@ -71,6 +79,58 @@ def is_setting(change: Change, functions: dict[str, list[types.FunctionType]]) -
         for store in stores
         if not store.is_tested
     )
+
+
+def is_callers(change: Change, functions: Functions) -> bool:
+    """Say whether a setting cannot be one that its library chooses for itself as it starts."""
+    if change.owner is None or _is_public_frame(change):
+        return True
+    if places.is_array(type(change.owner)):
+        stores = _stores_into(change, functions)[0]
+        return places.is_public(change.path) or any(store.is_given for store in stores)
+    if type(change.owner) in (list, set) and _is_for_finalizer(change.path, functions):
+        return False
+    is_first = change.old is ABSENT or change.old is None
+    is_option = is_plain(change.new) and not (
+        callable(change.new) or type(change.new) in (list, set)
+    )
+    if _is_changed_copy(change) if is_first else is_option:
+        return True
+    if change.new is ABSENT:
+        return places.is_public(change.path)
+    if not (stores := _stores_of(change, functions)):
+        return places.is_public(change.path) and not isinstance(change.owner, dict | list | set)
+    is_lazy = any(store.is_tested and not store.is_given for store in stores)
+    if is_lazy or (is_first and _is_private(change.path)):
+        return False
+    return any(map(_is_setters, stores))
+
+
+def _is_public_frame(change: Change) -> bool:
+    cls = type(change.new)
+    return type(change.old) is cls and places.is_frame(cls) and places.is_public(change.path)
+
+
+def _is_for_finalizer(path: places.Path, functions: Functions) -> bool:
+    """Each process has its own list of what it must clear up."""
+    codes = (each.__code__ for each in functions.get(path[0].partition(".")[0], ()))
+    return any(code.co_name == "__del__" and path[-2] in code.co_names for code in codes)
+
+
+def _is_setters(store: _Store) -> bool:
+    return store.is_given or (store.is_derived and not store.is_tested)
+
+
+def _stores_of(change: Change, functions: Functions) -> list[_Store]:
+    """Return those that could have made a change."""
+    is_entry = isinstance(change.owner, dict)
+    is_whole = not is_entry and change.path[-1] == places.WHOLE
+    return [
+        store
+        for store in _stores_into(change, functions)[0]
+        if store.constant is ABSENT or store.adds or is_same(store.constant, change.new)
+        if is_whole or store.is_inside == is_entry
+    ]
 
 
 def may_store_global(function: types.FunctionType) -> bool:
@@ -104,7 +164,9 @@ def _is_librarys_code(value: Any, depth: int = 3) -> bool:
         items = value.values() if type(value) is dict else value
         return any(_is_librarys_code(item, depth - 1) for item in items)
     value = value.func if type(value) is functools.partial else value
-    return callable(value) and bool(packages.of(value))
+    cells = (value.__closure__ or ()) if type(value) is types.FunctionType else ()
+    held = (places.entries(cell)[places.WHOLE] for cell in cells if _is_local(value))
+    return callable(value) and all(map(packages.of, (value, *filter(callable, held))))
 
 
 def _is_local(value: Any) -> bool:
@@ -124,12 +186,11 @@ def _is_changed_copy(change: Change) -> bool:
     return bool(twins) and not any(is_same(each, change.new) for each in twins)
 
 
-def _stores_into(
-    change: Change, functions: dict[str, list[types.FunctionType]]
-) -> tuple[list[_Store], bool]:
+def _stores_into(change: Change, functions: Functions) -> tuple[list[_Store], bool]:
     """Also return whether any function gives out what is there."""
     path = change.path
-    while path[-1] == places.WHOLE or isinstance(places.find(path[:-1]), dict):
+    ends = places.WHOLE, places.CELLS
+    while isinstance(places.find(path[:-1]), dict | list | tuple) or path[-1] in ends:
         path = path[:-1]
     name, owner = path[-1], places.find(path[:-1])
     classes = (owner if issubclass(type(owner), type) else type(owner)).__mro__
@@ -143,9 +204,10 @@ def _stores_into(
             if type(each) is types.FunctionType
             if name in (code := each.__code__).co_names or name in code.co_freevars
         }
-        sights = [_read(code, name) for code, is_near in codes.items() if is_near]
+        word = _MANGLED.sub("", str(name))
+        sights = [_read(code, word) for code, is_near in codes.items() if is_near]
         if not any(stores for stores, _ in sights):
-            sights = [_read(code, name) for code in codes]
+            sights = [_read(code, word) for code in codes]
         stores = [store for each, _ in sights for store in each]
         _found[name, near] = stores, any(is_returned for _, is_returned in sights)
     return _found[name, near]
@@ -175,10 +237,23 @@ def _read(code: types.CodeType, name: str) -> tuple[list[_Store], bool]:
             is_fixed = words.isdisjoint((*code.co_varnames, *code.co_cellvars))
             constant = value.value if isinstance(value, ast.Constant) else ABSENT
             is_inside = bool(keys) or any(getattr(call, "value", None) is place for call in methods)
-            kind = is_inside, _names(place) == {"self"}
+            sources = _sources(words, nodes) - _sources(set().union(*map(_names, keys)), nodes)
+            is_count = adds and not is_inside
+            kind = is_inside, _names(place) == {"self"}, bool(sources & given) and not is_count
             stores.append(_Store(is_given, is_tested, adds, is_fixed, constant, *kind))
     results = (node.value for node in nodes if isinstance(node, ast.Return) and node.value)
     return stores, any(_split(result, name)[0] for result in results)
+
+
+def _sources(names: set[str], nodes: list[ast.AST]) -> set[str]:
+    """Return these variables of a function, and those that they are worked out from."""
+    found = set(names)
+    for node in nodes[:0:-1] * 2:
+        if isinstance(node, ast.FunctionDef) and node.name in found:
+            found |= _names(node)
+        elif isinstance(node, ast.Assign) and getattr(node.targets[0], "id", "") in found:
+            found |= _names(node.value)
+    return found
 
 
 def _is_tested(nodes: list[ast.AST], name: str) -> bool:

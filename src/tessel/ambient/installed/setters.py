@@ -31,6 +31,7 @@ readers: dict[Path, Callable[[], Arguments]] = {}
 last: dict[Path, Arguments] = {}
 #: The names of the setters that have getters.
 paired: set[str] = set()
+getters: dict[Path, Callable[[], Any]] = {}
 _tapped: set[int] = set()
 
 
@@ -48,16 +49,22 @@ def is_tapped(function: Any) -> bool:
     return id(function) in _tapped
 
 
+def follow_getter(path: Path, first: Any) -> None:
+    """Its setter was called before anything could hear that."""
+    last[path], readers[path] = _as_one(first), lambda: _as_one(getters[path]())
+
+
 def _tap(path: Path, function: Any, names: dict[str, Any]) -> None:
     if _OWN.search(path[1]) or SEEDS.search(path[1]):
         return
     _tapped.add(id(function))
     rest = re.fullmatch("_?set(.+)", path[1])
     starts = ("get", "_get", "is", "_is") if rest else ()
-    getters = [names[name] for start in starts if rest and (name := start + rest[1]) in names]
-    if getters:
+    found = [names[name] for start in starts if rest and (name := start + rest[1]) in names]
+    if found:
         paired.add(path[1])
-        _taps.tap(function, functools.partial(_ask_getter, path, getters[0]), True)
+        getters[path] = found[0]
+        _taps.tap(function, functools.partial(_ask_getter, path, found[0]), True)
     else:
         _taps.tap(function, functools.partial(_search, path, set()), False)
 

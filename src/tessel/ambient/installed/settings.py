@@ -13,7 +13,7 @@ from collections.abc import Callable, Collection
 from types import FunctionType
 from typing import Any
 
-from tessel.ambient.installed import importing, packages, places, purposes, setters
+from tessel.ambient.installed import fresh, importing, packages, places, purposes, setters
 from tessel.ambient.installed.inventory import Change, Inventory, is_same
 from tessel.ambient.installed.places import Path
 from tessel.ambient.tables import ABSENT
@@ -30,6 +30,7 @@ watched = _inventory.holders  #: It is empty if no installed library is loaded.
 news = 0  #: How often any has changed.
 _new: dict[Path, Change] = {}  # Those that have yet to be told from caches.
 _changed: dict[Path, Change] = {}
+_touched: set[Path] = set()  # By the running task, whatever for.
 _given: list[tuple[Path, Any, Any]] = []  # By `apply`: the value, and the one before it.
 _STEPPED = object()  # What a worker has, in place of the first value.
 
@@ -39,6 +40,14 @@ def watch() -> None:
     _inventory.add_modules()
     importing.listen(_before_import)
     os.register_at_fork(after_in_child=_lock._at_fork_reinit)  # type: ignore[attr-defined]
+
+
+def look_back(wanted: Collection[str]) -> None:
+    """Find what had changed in these packages before they were watched."""
+    watch()
+    look()
+    for change in fresh.changes(watched, wanted):
+        _new.setdefault(change.path, change)
 
 
 def _before_import() -> Callable[[], None]:
@@ -62,6 +71,7 @@ def look() -> None:
         for change in _changes():
             first = _new.pop(change.path, change)
             _new[change.path] = change._replace(old=first.old)
+            _touched.update([change.path] * hooks.in_worker)
 
 
 def excuse() -> None:
@@ -76,17 +86,34 @@ def begin_task() -> None:
     excuse()
     _new.clear()
     _changed.clear()
+    _touched.clear()
 
 
 def current() -> list[Setting]:
     """Return those that differ from what imports and steps would leave."""
     has_news()
-    standing = {
-        change.shared: _read(change.shared)
+    standing = {change.shared: _read(change.shared) for change in _standing()}
+    return [(path, () if value is ABSENT else (value,)) for path, value in standing.items()]
+
+
+def _standing() -> list[Change]:
+    return [
+        change
         for change in [*_changed.values()]
         if is_same(_read(change.path), change.new) and not is_same(change.old, change.new)
-    }
-    return [(path, () if value is ABSENT else (value,)) for path, value in standing.items()]
+    ]
+
+
+def callers() -> list[Path]:
+    """Return those of `current` that no library has made for itself.
+
+    An object that has also made new objects for itself is at work, as a parser is.
+    """
+    older = (e for e in _standing() if e.shared == e.path or e.shared not in _touched)
+    found = [(each, purposes.is_callers(each, _inventory.functions)) for each in older]
+    own = (each.owner for each, is_set in found if not (is_set or purposes.is_plain(each.new)))
+    at_work = {id(owner) for owner in own if packages.has_instances(type(owner))}
+    return [each.shared for each, is_set in found if is_set and id(each.owner) not in at_work]
 
 
 def was_there(path: Path) -> bool:

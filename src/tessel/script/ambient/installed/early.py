@@ -2,6 +2,7 @@
 
 Only its text is left. A statement that has surely run once, with arguments that are still known,
 becomes a step. After any other that may have changed a library, its tasks run in the script.
+What a call has changed on the side is found by comparing its library with a new process's.
 """
 
 import ast
@@ -9,13 +10,16 @@ import collections
 import contextlib
 import os
 import re
+import subprocess
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 from tessel.ambient import data, patches
-from tessel.ambient.installed import packages, ways
+from tessel.ambient.installed import packages, settings, ways
 from tessel.ambient.installed.steps import CALL, SEEDS
 from tessel.ambient.installed.surveys import Survey
+from tessel.intercept import observer
+from tessel.paths.hooks import unwatched
 from tessel.script.ambient.installed import history, watching
 from tessel.usercode.gating.library_calls import Places, chain
 from tessel.values.errors import CannotTravel
@@ -25,11 +29,13 @@ _LITERAL = (
     *(ast.UnaryOp, ast.BinOp, ast.Subscript, ast.operator, ast.unaryop, ast.expr_context),
 )
 _DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef
+_compared: set[str] = set()  # Packages.
 
 
 def catch_up(body: list[ast.stmt], names: dict[str, Any], file: str, *, is_sure: bool) -> None:
     """`is_sure` says whether each of these statements has run, with `names` as its globals."""
     tree = ast.Module(body, [])
+    _look_back(may_have_run(tree), names, file)
     libraries = {name for name, item in names.items() if packages.of(item)}
     imports = (node for node in ast.walk(tree) if isinstance(node, ast.Import | ast.ImportFrom))
     imported = {a.asname or a.name.partition(".")[0] for node in imports for a in node.names}
@@ -49,6 +55,24 @@ def catch_up(body: list[ast.stmt], names: dict[str, Any], file: str, *, is_sure:
                 _give_up(package, line)
         elif isinstance(node, (*_DEFINITIONS, ast.ClassDef)) and node.name in names:
             _add_registrations(node, names, line)
+
+
+def _look_back(nodes: list[ast.AST], names: dict[str, Any], file: str) -> None:
+    """A package that a function imports for itself may have been called too."""
+    calls = (node.func for node in nodes if isinstance(node, ast.Call))
+    used = {packages.of(item) for function in calls for item in _found(function, names)}
+    for node in nodes:
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            own = (a for a in node.names if (a.asname or a.name.partition(".")[0]) not in names)
+            used |= {(getattr(node, "module", "") or a.name).partition(".")[0] for a in own}
+    if wanted := packages.used_by(filter(packages.is_surveyed, used)) - _compared:
+        _compared.update(wanted)
+        try:
+            with observer.paused(), unwatched:
+                settings.look_back(wanted)
+        except subprocess.CalledProcessError:
+            for package in wanted:
+                _give_up(package, file)
 
 
 def find(node: ast.expr, names: dict[str, Any]) -> Any:

@@ -1,8 +1,7 @@
-#: Wrong answers
-#: A library's pickle loses something private that no property or getter of a compiled class shows, or resets it to a
-#: value that is not blank. In a result, so does one that `==` ignores, if your code does not name it and asks
-#: only a library or a part of the result for it. Make such an object where it is used.
-#: Shows: another stdout: exit status 0
+#: Correct scripts that are refused
+#: Code that asks a result, or any object of its library, for something that the result's pickle has lost, such as an
+#: Arrow table's `nbytes`. Have the task return that too.
+#: Shows: whose pickle loses its `nbytes`
 """A table that was read from a file has larger buffers than its copy."""
 
 import pyarrow as pa

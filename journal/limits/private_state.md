@@ -1,0 +1,41 @@
+# What a library keeps as it would a cache
+
+`private_state/pairs.py FORM wrong` and `pairs.py FORM twin` are the pairs. Each ran once under the oracle, three times under
+Tessel with one result, and once under `--check`. Every twin is right, sends its calls to workers and passes the check. The check names the
+printing line of every wrong one.
+
+| Form | Both scripts | Wrong one: line by line, here |
+| --- | --- | --- |
+| `cache` | Tasks fill a private dict. The script then fills another key, and reads that dict. | 4.5, 13.5 |
+| `scratch` | Tasks compute a private array. The script then runs the very same instructions on it. | 24.0, 18.0 |
+| `compiled` | A task changes a variable of compiled code, libm's `signgam`. The script's routine loads it. | -3.54, 3.54 |
+| `object` | Tasks change a private attribute of a cached object with a lock. The script runs the same method. | 24, 18 |
+| `script` | The script puts a small integer in a private dict, which a task then looks in. The twin's is a descriptor. | 1, 0 |
+| `pickle` | An argument's pickle blanks a private small integer, which the task then tests. The twin's is a descriptor. | 9, 1 |
+
+In each pair the same places change in the same way, and the same process reads them afterwards. They differ in what the library
+makes of what it read. That shows only in a second run from the true state, and so every rule costs the twin:
+
+| Rule | The twin |
+| --- | --- |
+| Refuse | Is refused. |
+| Give the script what tasks left | Waits for all calls before each use of the library, so a loop that uses it is serial. A script's line cannot be tried twice. |
+| Give tasks what the script has | Reads from a descriptor that the worker never opened. A trial from that state would do so too. |
+| Run the calls in the script | Is serial. |
+
+A table's size and depth add no form. They only spare Tessel the look at private tables, which is where caches lie.
+
+## The twins are common
+
+I ran everyday work in thirteen sets of libraries as a worker would, with the rule that a place which is tested and then filled counts as
+soon as its value depends on an argument. That is the narrowest rule that catches `if _grid is None: _grid = make(step)`. It would
+stop ensembles of SciPy (`get_lapack_funcs`), xarray (`open_dataset_parameters`), pint and OmegaConf. Counting entries for which no store
+can be found would stop SymPy's `lambdify` and astropy's tables. Counting every first value stops `spsolve` (`useUmfpack.u`).
+
+Knowing one library could narrow this: SQLite, say, can be asked for its schema's version. Tessel has no such list.
+
+## What this does not prove
+
+If a *task* reads what an earlier *task* left there, the result depends on whether one worker ran both. That is not the same in every
+run, so it stays a wrong answer, `worker_keeps_private_state`. Only a clean start for each call would end that. A fork costs 10 to 147 ms
+a task, and JAX would compile anew in each. Putting places back cannot reach compiled memory, and empties the twins' caches.
