@@ -1,6 +1,6 @@
 # A model's state outside its own variables
 
-Four scripts ended with status 0 and a wrong answer, since [residue](residue.md) was looked for in too few places. No cost below was
+Four scripts ended with status 0 and a wrong answer, since [residue](residue.md) was looked for in too few places. Only one cost below was
 measured.
 
 | State | Rule | Rejected |
@@ -14,19 +14,35 @@ measured.
 
 - A model that starts a thread in its first call hung in its trial: the flag that says so had travelled, and the thread had not. A
   thread left running now counts as an open file does.
-- `np.save` of a hidden array failed, since the kernel gives `EFAULT` and no signal. The hooks of `write`, `pwrite` and `fwrite` now read
-  one byte first. Other system calls still fail that way.
+- `np.save` of a hidden array failed, since the kernel gives `EFAULT` and no signal. The hooks of `read`, `write`, `send` and their like
+  now touch one byte first.
 - A task got a copy of an array that lies in the model, and missed its own change to it. That now stops the job once, and the task then
   runs in the script.
 
 Python's collector reads classes that share pages with an f2py module's variables, and Python code must not run inside it. So the C
 handler calls Python only for an address inside a variable.
 
-## What stays open
+## Libraries that others run
 
-A needed library is not followed if it can start threads, or if an installed package needs it too. Its code then runs at any time, and
-an image of its locks could hang the process that took it. With copies of FFTW, netCDF and OpenBLAS in another folder, 12 calls were right
-and stayed parallel. FFTW's took two more runs, and the others none.
+A needed library was at first left out if it could start threads, or if an installed package needed it too. Workers now follow it like
+any other. While any thread is alive its state counts as one that cannot travel. A trial still gets the parts that can, and that hung a copy of
+OpenBLAS on two cores: it got another process's record of sleeping threads. Variables that hold a condition or a semaphore are now left out.
+Compilers' runtimes stay out, wherever they lie: their units and generators are followed by other means.
 
-Only blocks that have pages to themselves can be hidden: those that tasks' state brought, up to 4,096, and those that the script assigned
-through f2py. A block that a library allocates as it loads shares its pages with the rest of the heap.
+| In the script | Rule | Rejected |
+| --- | --- | --- |
+| It changes such a library | That keeps calls in the script only if it happens between a use of the model and the next call. | To count every change would make an ensemble serial after one `np.dot`. |
+| It runs the model, and a needed library's state cannot be sent | That library stays armed, and the job stops only if its code runs. | To stop at once would refuse each read of an f2py variable. |
+| A package runs the library | It waits for each line's first call. If the state has no pointers, or calls depend on it, the script gets it or stops. | To wait always makes a loop with `np.dot` serial. The rest is a [limit](limits/state-read-without-a-trial.md). |
+| One of its threads blocks signals | Calls run in the script. | A fault in that thread would end the process. |
+
+## Memory that cannot be hidden
+
+Only blocks that have pages to themselves can be hidden. A block that a library allocates as it loads shares them with the heap, and an
+extension module's initial data with tables that Python reads at any time. So before a call, the script's objects are searched for an array,
+a `ctypes` or cffi object or an integer that points there. If there is one, the call runs in the script. The search is made again only after
+the script could have got a new address. With xarray loaded it took 1.06, 0.50 and 0.84 s on an overloaded machine. To make a view later is to wait. Keeping all such models' calls in the script would have made
+every Cython model serial.
+
+Wrong guess: an error that the tripwire had put off was raised inside its next listener, which dropped it. The script then printed a wrong
+value in place of the refusal.

@@ -20,21 +20,28 @@ that read another value runs again.
 | **Run all stale calls that have reported again at once, each with the values foreseen for it** | Chosen. A line whose foreseen values were wrong twice runs in order. |
 | Put tasks' values into the script's environment at each sync | Whether all calls have finished at a sync depends on timing, and the environment is in fingerprints, so a resume would redo work. The script takes a value only as it reads it. Syncs only lend values to later calls and to compiled code. |
 
-Results are withheld only once some task seems to set a variable or has done so. Otherwise every task that starts a program would be
-retired in order. That guess decides no answer: other calls still tell what they read, and if one has missed a variable the job stops.
+A call that only reads by name is withheld only once some task seems to set a variable or has done so.
+That guess decides no answer: other calls still tell what they read, and if one has missed a variable the job stops.
 
 ## What it costs
 
-A task that touches no variable pays for two stores and two loads. A task whose program inherits another task's variable runs twice.
+A task that touches no variable pays for one system call: 2.4, 1.9 and 1.6 us in three runs on a busy machine. A task whose program inherits another task's variable runs twice.
 
 ## Imports, and code that walks `environ`
 
-Each worker imports a library once, so to run a call again would not set the library's variables again. They are therefore kept apart.
-The worker keeps them and tells the script, which takes one on when it asks for it by name. If the script or a later task has asked too
-early, the job stops. Programs and compiled readers do not count, or `import netCDF4` in one task would stop a job whose other tasks run
-`ncks`. That is still a known issue.
+What a library sets as it is imported was at first kept apart, and found only by name. Programs and listings missed it. It is now residue like
+the rest, with two additions, since each worker imports a library once and a line-by-line run once in all:
 
-A walk of `environ` passes no hook. A followed library that imports that symbol counts as reading all variables whenever its code runs.
+- Each such variable comes with a *mark*. A call that is given the mark does not set the variable again, so `PATH` grows only once.
+- The worker undoes the variable after the task, and sets it again when a later task imports the loaded module. Python asks the module's
+  `__spec__` for `_initializing` at each import, which is the hook. A new worker for each such task would import scikit-learn each time.
+
+Nothing foretells a library's own late import, as xarray's of netCDF4. So every task that starts a program or lists the environment is now
+retired in order, and the script's programs wait for each line's first call. A first wave that runs a program and then imports netCDF4 runs
+twice. To stop the job instead would have refused a common script.
+
+A walk of `environ` passes no hook. In a worker it points to a copy of the list in a mapped file, and `/proc/self/pagemap` says after each task
+whether that was read. To count each library that imports the symbol would count libgfortran, and so every task that has NumPy.
 
 ## What the fault tests found
 

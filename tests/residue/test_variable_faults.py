@@ -4,11 +4,12 @@ import pytest
 
 from tests.residue.test_faults import Study
 from tests.support.clusters import running_cluster
-from tests.support.scripts import ORACLE, SCRIPT
+from tests.support.scripts import ORACLE, SCRIPT, write_files
 
 ENSEMBLE = """
 import os, subprocess, sys, time
 from tessel import sync, task, untracked
+sys.path.append(os.path.abspath("../site-packages"))
 notes = untracked(sys.argv[1])
 @task
 def choose(case):
@@ -31,10 +32,13 @@ open(f"{{notes}}/synced", "w").close()
 print(sync(results), os.environ["CASE"], os.getenv("SEEN"))
 """
 STATEMENTS = {"reads": "pass", "adds": 'os.environ["SEEN"] = os.getenv("SEEN", "") + str(member)'}
+STATEMENTS["imports"] = 'member % 4 == 2 and __import__("solver")'
+SOLVER = 'import os\nos.environ["SEEN"] = os.getenv("SEEN", "") + "once"\n'
 
 
 @pytest.fixture(params=STATEMENTS)
 def study(request, tmp_path):
+    write_files(tmp_path / "site-packages", {"solver.py": SOLVER})
     return Study(tmp_path, STATEMENTS[request.param], ENSEMBLE)
 
 

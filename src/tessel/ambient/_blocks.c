@@ -6,6 +6,7 @@
 #include <Python.h>
 #include <malloc.h>
 #include <pthread.h>
+#include <semaphore.h>
 
 typedef struct {
     uint64_t start, size, is_adopted;
@@ -131,6 +132,32 @@ static void *own_realloc(void *start, size_t size) {
     return noted(moved, size);
 }
 
+/* The places at which libraries' threads have waited for each other. */
+enum { MOST_PLACES = 4096 };
+static void *places[MOST_PLACES];
+
+static void *meeting_at(void *place) {
+    for (void **each = places, *found; each < places + MOST_PLACES; each++) {
+        if ((found = *each ?: __sync_val_compare_and_swap(each, NULL, place)) == place || !found) {
+            break;
+        }
+    }
+    return place;
+}
+
+static int own_wait(void *place, void *lock) { return pthread_cond_wait(meeting_at(place), lock); }
+static int own_signal(void *place) { return pthread_cond_signal(meeting_at(place)); }
+static int own_broadcast(void *place) { return pthread_cond_broadcast(meeting_at(place)); }
+static int own_post(void *place) { return sem_post(meeting_at(place)); }
+
+static PyObject *meeting_places(PyObject *module, PyObject *unused) {
+    size_t count = 0;
+    while (count < MOST_PLACES && places[count]) {
+        count++;
+    }
+    return PyBytes_FromStringAndSize((char *)places, count * sizeof *places);
+}
+
 static void lock_all(void) {
     for (int at = 0; at < TABLES; at++) {
         pthread_mutex_lock(&tables[at].lock);
@@ -220,6 +247,9 @@ static PyObject *hook_for(PyObject *module, PyObject *args) {
         {"_Znwm", own_new},         {"_Znam", own_new},
         {"_ZdlPv", own_free},       {"_ZdaPv", own_free},
         {"_ZdlPvm", own_free},      {"_ZdaPvm", own_free},
+        {"sem_post", own_post},     {"pthread_cond_wait", own_wait},
+        {"pthread_cond_signal", own_signal},
+        {"pthread_cond_broadcast", own_broadcast},
     };
     const char *name;
     if (!PyArg_ParseTuple(args, "s", &name)) {
@@ -246,6 +276,7 @@ static PyObject *set_own_pages(PyObject *module, PyObject *number) {
 static PyMethodDef functions[] = {
     {"listed", listed, METH_NOARGS},
     {"words_within", words_within, METH_VARARGS},
+    {"meeting_places", meeting_places, METH_NOARGS},
     {"adopt", adopt, METH_VARARGS},
     {"allocate", allocate, METH_O},
     {"release", release, METH_O},

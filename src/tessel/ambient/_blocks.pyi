@@ -10,6 +10,9 @@ def release(start: int, /) -> None: ...
 def hook_for(name: str, /) -> int:
     """Return the address of what stands in for an imported function, or 0."""
 
+def meeting_places() -> bytes:
+    """Return the addresses of the conditions and semaphores that libraries have used."""
+
 def set_own_pages(size: int, /) -> None:
     """Give each new block whole pages of this size, or no longer if it is 0."""
 

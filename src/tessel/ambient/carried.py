@@ -10,7 +10,6 @@ import time
 
 from tessel.ambient import compiled, heap, keepers, threads
 from tessel.ambient.memory import is_there
-from tessel.intercept import variables as touches
 from tessel.values import caches, origin
 from tessel.values.residue import State, Variable
 
@@ -57,11 +56,6 @@ class Carried:
             _libc.madvise(*pages, mmap.MADV_DONTNEED)  # Its code comes back if it is run.
         self._began = time.monotonic()
 
-    def note_listing(self) -> None:
-        """Code that walks `environ` passes no hook, so to run it is to read all variables."""
-        if any(library.lists_variables and _has_run(library) for library in compiled.followed()):
-            touches.note_listing()
-
     def after_task(self, code: bytes, has_caches: bool) -> tuple[set[str], State]:
         """Return the holders that the task has used, and their state."""
         seconds, self._began = time.monotonic() - self._began if self._began else 0.0, 0.0
@@ -78,10 +72,12 @@ class Carried:
         for library in filter(used.__contains__, compiled.followed()):
             is_changed = any(variable.holder == library.name for variable in look.state)
             has_files = descriptors > (self._descriptors or library.descriptors)
-            older = self._threads | library.older_threads
+            older = set() if library.is_needed_only else self._threads | library.older_threads
             has_threads = library.has_threads and threads.other_threads() - older
             if ((has_files or has_threads) and is_changed) or (has_files and library.has_units):
                 look.state[Variable(library.name, "")] = keepers.stranded()
+                for name in library.memory.of_threads():  # An image of those could hang its taker.
+                    look.state.pop(Variable(library.name, name), None)
         if look.state and not self.has_kept:
             limit = time.thread_time() + _FREE_SECONDS + _SHARE_OF_TASK * seconds
             self.is_spent |= has_caches and caches.has_unwatched_entries()

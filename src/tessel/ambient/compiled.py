@@ -23,6 +23,8 @@ from tessel.values import after_import, origin
 from tessel.values.modules import is_user_file
 
 _STARTS_THREAD = re.compile("pthread_create|_M_start_thread")
+#: A compiler's runtime has one of these. It counts as the system's, wherever it lies.
+_OF_RUNTIMES = "_gfortran_st_open", "GOMP_parallel", "__cxa_throw"
 _C_LIBRARY = os.fsdecode(loader.Entry.from_address(ctypes.PyDLL("libc.so.6")._handle).path)
 _SYSTEM = (
     *("/usr/lib", "/lib", f"{sys.base_prefix}/lib/", f"{sys.prefix}/lib/"),
@@ -34,10 +36,12 @@ class Library:
     def __init__(self, name: str, functions: set[str], parts: Iterable[runtimes.Part]) -> None:
         self.name = name
         self.functions = functions  #: The names by which Python code would use it.
-        #: Whether its state is residue. That of one that an installed package uses, such as a
+        #: Whether its state is residue. That of one that only an installed package uses, such as a
         #: site's HDF5, is as much its own affair as that package's.
         self.is_followed = True
         self.is_needed_only = False  #: Whether only another library of the user's calls it.
+        self.is_shared = False  #: Whether an installed package needs such a one too.
+        self.runs_unasked = False  #: Whether that, or a thread of its own, may run it at any time.
         self.lists_variables = False  #: Whether it uses `environ`.
         self.was_called = False  #: Before Tessel could see what that changed.
         self.parts = list(parts)
@@ -88,7 +92,7 @@ class Loaded(Library):
         self.memory = Memory(file, base, ctypes.addressof(entry), is_module=module is not None)
 
     def follow(self, *, is_needed_only: bool = False) -> None:
-        self.is_needed_only = is_needed_only
+        self.is_needed_only, self.is_shared, self.runs_unasked = is_needed_only, False, False
         if not self.is_followed and self.name not in os.environ.get("LD_PRELOAD", ""):
             self.is_followed = True
             heap.follow(self._slots, self._path)
@@ -120,6 +124,7 @@ class Loaded(Library):
 LIBRARIES: list[Library] = []
 #: Each is told of every library that joins them.
 on_load: list[Callable[[Library], None]] = []
+is_cffi_used = False  #: To load one of them.
 _seen: set[bytes] = set()
 _sent: set[str | None] = set()
 
@@ -168,6 +173,7 @@ def _follow(owner: Any, name: str) -> None:
 
     @functools.wraps(load)
     def load_and_add(*args: Any, **kwargs: Any) -> Any:
+        global is_cffi_used
         frame: Any = sys._getframe(1)
         while frame.f_globals.get("__name__", "").startswith(("ctypes", "numpy.ctypeslib")):
             frame = frame.f_back
@@ -176,6 +182,7 @@ def _follow(owner: Any, name: str) -> None:
             _sent.add(args[1])
         elif not is_user_file(frame.f_code.co_filename):
             return load(*args, **kwargs)
+        is_cffi_used |= name == "dlopen"
         _add_new({})
         result = load(*args, **kwargs)
         _add_new(
@@ -220,22 +227,19 @@ def _add_new(modules: dict[Any, ModuleType], named: str = "") -> None:
 
 
 def follow_needed() -> None:
-    """Follow what followed libraries need, unless others run its code at any time.
-
-    Those are its own threads, and the installed packages that need it too.
-    """
+    """Follow what followed libraries need. For compilers' runtimes, see `runtimes`."""
     models = [each for each in followed() if not each.is_needed_only]
     needed = {each.name: each for model in models for each in model.needed()}
     if len(needed) == len(models):
         return
     others = (os.fsdecode(each.path) for each in loader.entries() if each.name not in needed)
     shared = needed.keys() & {name for path in others for name in _needed_by(path)}
-    for library in set(needed.values()).difference(models):
-        is_shared = any(library in needed[name].needed() for name in shared)
-        if is_shared or any(each.has_threads for each in library.needed()):
-            library.is_followed = library.is_needed_only = False
-        else:
-            library.follow(is_needed_only=True)
+    compilers = (e.needed() for e in needed.values() if not e.functions.isdisjoint(_OF_RUNTIMES))
+    of_compilers = [each for found in compilers if found[0] not in models for each in found]
+    for library in set(needed.values()).difference(models, of_compilers):
+        library.follow(is_needed_only=True)
+        library.is_shared = any(library in needed[name].needed() for name in shared)
+        library.runs_unasked = library.is_shared or library.has_threads
 
 
 @functools.cache

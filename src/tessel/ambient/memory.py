@@ -90,6 +90,16 @@ class Memory:
         holding = [name for name, (start, size) in sizes if 0 <= address - start < size]
         return holding or [name for name in self._sizes if name.endswith(ending)]
 
+    def of_threads(self) -> set[str]:
+        """Return the variables in which threads have waited for each other."""
+        found: set[str | None] = set()
+        for place in memoryview(_blocks.meeting_places()).cast("Q"):
+            if any(0 <= place - self.base - at < size for at, size, _ in self._file.sections):
+                found.add(self._names[bisect_right(self._cuts, place - self.base) - 1])
+            blocks = self.blocks.values()
+            found.update(b.variable for b in blocks if 0 <= place - b.start < len(b.data))
+        return set(filter(None, found))
+
     def changes(self, blocks: Heap) -> Iterator[Change]:
         """Yield those to all that was there at the mark, and still is."""
         yield from self._static_changes(self._fresh, blocks)
@@ -139,6 +149,18 @@ class Memory:
                 if is_own and start + blocks.foreign_size(start) >= end + -end % PAGE:
                     spans.append((start, end))
         return spans
+
+    def owned(self) -> list[tuple[int, int]]:
+        """Return the spans of all its variables and blocks."""
+        spans = [(self.base + at, self.base + at + size) for at, size, _ in self._file.sections]
+        with Heap() as blocks:
+            if self._is_module:
+                sizes = (each for each in self._sizes.values() if not blocks.is_object(each[0]))
+                spans = [(start, start + size) for start, size in sizes]
+            found = {blocks.block_at(start) for start, _ in self.reach()}
+        if self._thread:
+            spans.append((self._threads.own(), self._threads.own() + len(self._thread)))
+        return spans + [(block.start, block.start + block.size) for block in found if block]
 
     def _thread_changes(self, blocks: Heap) -> Iterator[Change]:
         spans = self._thread_spans if self._is_module else [slice(None)]

@@ -11,6 +11,7 @@ from tessel.ambient import (
     figures,
     generators,
     handed,
+    imported,
     libraries,
     logged_warnings,
     logs,
@@ -92,12 +93,13 @@ def decode(encoded: bytes) -> Contents:
 def apply(wanted: Contents, cores: int, enter_directory: Callable[[str], None]) -> None:
     """Give this process a script's state, but for its steps."""
     imports.load_libraries(wanted.libraries)
+    imported.in_script = wanted.libraries
     variables.watch(wanted.watched)
     data.adopt(wanted.roots)
     patches.apply(wanted.patches)
     origin.directory = wanted.start
     enter_directory(os.path.normpath(os.path.join(wanted.start, wanted.directory)))
-    merged = origin.environment | variables.all_imported | wanted.variables
+    merged = origin.environment | wanted.variables
     users = {name: value for name, value in merged.items() if value is not None}
     changed = differences(variables.read(), allocation.for_task(users, cores))
     EVERYTHING.apply([*(("variables", *item) for item in changed.items()), *wanted.own])

@@ -3,7 +3,10 @@
 import contextlib
 import ctypes
 import os
+import re
+import signal
 import threading
+from pathlib import Path
 from typing import Any
 
 from tessel.ambient.heap import HIGHEST, Heap
@@ -77,6 +80,16 @@ class Threads:
 
 def other_threads() -> set[int]:
     return {*map(int, os.listdir("/proc/self/task"))} - {threading.get_native_id()}
+
+
+def any_blocks_faults() -> bool:
+    """Say whether a library's thread blocks SIGSEGV, so that a fault in it would be fatal."""
+    for thread in other_threads() - {each.native_id for each in threading.enumerate()}:
+        with contextlib.suppress(OSError):  # It has ended.
+            status = Path(f"/proc/self/task/{thread}/status").read_bytes()
+            if int(re.findall(rb"SigBlk:\s*(\w+)", status)[0], 16) >> signal.SIGSEGV - 1 & 1:
+                return True
+    return False
 
 
 def _robust_list(thread: int) -> int:

@@ -7,21 +7,17 @@ The script's own go with each call. What a task sets is residue: see `worker.var
 import ctypes
 import functools
 import importlib.machinery
-import itertools
 import os
-import sys
 import time
-import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
-from tessel.ambient import figures, workdir
+from tessel.ambient import figures, imported, workdir
 from tessel.ambient.tables import Table, announce
 from tessel.intercept import variables as touches
 from tessel.intercept.variables import COMPILED, PYTHONS
 from tessel.values import hooks, origin
 from tessel.values._guard import Guard
-from tessel.values.modules import is_user_file
 from tessel.values.residue import Settings
 
 #: Among the watched names, which no variable can have, if the user's code asks for a file's time.
@@ -37,15 +33,11 @@ SETTERS = frozenset({"setenv", "putenv", "unsetenv"})  #: Of the C library.
 on_read: Callable[[str], None] = functools.partial(touches.note, sets=False)
 #: In the script, deals with the touches in the log.
 on_capture: Callable[[], None] = lambda: None  # noqa: E731
+#: In the script, comes before an extension module is loaded.
+on_load: Callable[[], None] = lambda: None  # noqa: E731
 #: In a worker, the names that the task has given to `setdefault` before any other read.
 defaults: set[str] = set()
-#: In a worker, what libraries have changed as the task imported them, and as any has.
-imported: dict[str, str | None] = {}
-all_imported: dict[str, str | None] = {}
-#: And what the task first found for each name that it asked `os.environ` for, outside imports.
-asked: dict[str, str | None] = {}
 _libc = ctypes.PyDLL(None)
-_environ = ctypes.POINTER(ctypes.c_char_p).in_dll(_libc, "environ")
 _Plain: Any = type(os.environ)
 _data: dict[bytes, bytes] = vars(os.environ)["_data"]
 
@@ -53,8 +45,6 @@ _data: dict[bytes, bytes] = vars(os.environ)["_data"]
 class _Environment(_Plain):  # type: ignore[misc]
     def __getitem__(self, name: Any) -> Any:
         if touches.log.is_on and (encoded := self.encodekey(name)):
-            if hooks.in_worker and not is_for_an_import():
-                asked.setdefault(os.fsdecode(encoded), value_of(encoded))
             on_read(os.fsdecode(encoded))
         return super().__getitem__(name)
 
@@ -86,43 +76,50 @@ class _Environment(_Plain):  # type: ignore[misc]
 
 
 def _change(method: Callable[..., None], name: Any, *value: Any, is_default: bool = False) -> None:
-    if touches.log.is_on and is_for_an_import():
-        old = value_of(name)
+    if (touches.log.is_on or hooks.in_worker) and (modules := imported.importers()):
+        before = both()
+        if hooks.in_worker and touches.log.is_on:
+            touches.note_walk()
         with touches.paused():
             method(name, *value)
-        if hooks.in_worker and value_of(name) != old:
-            imported[os.fsdecode(name)] = value_of(name)
-            touches.note(os.fsdecode(name), sets=False)
-        return None
+        return imported.tell(modules[0], before, both())
     method(name, *value)
     if not is_default:
         defaults.discard(os.fsdecode(name))
     return touches.note(os.fsdecode(name), sets=True)
 
 
-def value_of(name: Any) -> str | None:
-    """Return it as `os.environ` has it. That is no touch."""
-    value = _data.get(os.fsencode(name))
-    return None if value is None else os.fsdecode(value)
-
-
-def is_for_an_import() -> bool:
-    """What a library sets as it loads, it sets in each process that uses it."""
-    files: list[str] = []
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        if frame.f_code.co_filename.startswith("<frozen importlib"):
-            return not any(map(is_user_file, files))  # Only now: the task would seem to use them.
-        files.append(frame.f_code.co_filename)
-    return False
-
-
 @functools.cache
 def follow() -> None:
-    """From now on, the log of touches has those of `os.environ`, and none of an import's."""
+    """From now on, the log of touches has those of `os.environ`, and an import's are set apart."""
     os.environ.__class__ = os.environb.__class__ = _Environment
     loader = importlib.machinery.ExtensionFileLoader
     for name in "create_module", "exec_module":
-        setattr(loader, name, touches.paused()(getattr(loader, name)))
+        setattr(loader, name, _as_import(getattr(loader, name)))
+
+
+def _as_import(load: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:
+    @functools.wraps(load)
+    def load_and_tell(loader: Any, given: Any) -> Any:
+        on_load()
+        before, count = both(), touches.log.count
+        try:
+            return load(loader, given)
+        finally:
+            imported.reads.update(touches.take_reads_since(count))
+            after = both()
+            imported.tell(loader.name, *(_only_compiled(e, before, after) for e in (before, after)))
+
+    return load_and_tell
+
+
+def _only_compiled(settings: Settings, before: Settings, after: Settings) -> Settings:
+    """Leave out what has changed in `os.environ` too, which tells of that itself."""
+    return {
+        key: value
+        for key, value in settings.items()
+        if before.get(PYTHONS + key[1:]) == after.get(PYTHONS + key[1:]) and not is_private(key[1:])
+    }
 
 
 def watch(names: list[str]) -> None:
@@ -148,8 +145,7 @@ def differences(old: dict[str, Any], new: dict[str, Any]) -> dict[str, str | Non
 
 def both() -> Settings:
     """Return both environments, by key."""
-    entries: Iterator[bytes] = (_environ[at] for at in itertools.count()) if _environ else iter(())
-    parts = (os.fsdecode(entry).partition("=") for entry in itertools.takewhile(bool, entries))
+    parts = (os.fsdecode(entry).partition("=") for entry in touches.entries())
     found: Settings = {COMPILED + name: value for name, _, value in parts}
     return found | {PYTHONS + os.fsdecode(n): os.fsdecode(value) for n, value in [*_data.items()]}
 
@@ -159,6 +155,8 @@ def put(settings: Settings) -> None:
     with touches.paused():
         for key, value in settings.items():
             name = os.fsencode(key[1:])
+            if key[0] == imported.MARK:
+                continue
             if value is None:
                 _data.pop(name, None) if key[0] == PYTHONS else _libc.unsetenv(name)
             elif key[0] == PYTHONS:

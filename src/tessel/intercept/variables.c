@@ -2,11 +2,13 @@
 #include "view.h"
 
 #include "logins.h"
+#include "observer.h"
 #include "variables.h"
 
 #include <locale.h>
 #include <pthread.h>
 #include <sys/auxv.h>
+#include <sys/mman.h>
 #include <time.h>
 
 enum { MOST_TOUCHES = 8192, TOUCH_BYTES = 256 };
@@ -40,9 +42,63 @@ void tessel_variables_note(int letter, const char *name) {
 
 static void note_read(const char *name) { tessel_variables_note('r', name); }
 
+/* A walk of `environ` passes no hook. So in a worker that points to a copy of the list, in a mapped
+ * file, and the kernel says whether the copy's first page has been read. */
+enum { COPY_BYTES = 1 << 21 };
+static char **copy, **original;
+static int pages = -1;
+
+char **tessel_variables_list(void) { return copy && environ == copy ? original : environ; }
+
+void tessel_variables_note_walk(void) {
+    uint64_t entry = -1; /* With no answer, it counts as read. */
+    if (copy)
+        RAW(pread64, pages, &entry, sizeof entry, (size_t)copy / getpagesize() * sizeof entry);
+    if (entry >> 63) {
+        uint32_t was_on = tessel_variables.is_on;
+        tessel_variables.is_on = true;
+        note_read("");
+        tessel_variables.is_on = was_on;
+    }
+}
+
+void tessel_variables_expect_walk(void) {
+    if (copy && environ == copy) {
+        RAW(madvise, copy, COPY_BYTES, MADV_DONTNEED);
+        return;
+    }
+    long size = sizeof *environ, file = RAW(memfd_create, "environ", MFD_CLOEXEC);
+    for (char **each = environ; each && *each; each++)
+        size += sizeof *each;
+    if (pages < 0)
+        pages = RAW(openat, AT_FDCWD, "/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
+    bool is_written = size <= COPY_BYTES && RAW(write, file, environ, size) == size;
+    long start = is_written ? RAW(mmap, copy, COPY_BYTES, PROT_READ | PROT_WRITE,
+                                  MAP_PRIVATE | (copy ? MAP_FIXED : 0), file, 0)
+                            : -1;
+    RAW(close, file);
+    original = environ;
+    if ((copy = start < 0 ? NULL : (char **)start))
+        environ = copy;
+}
+
+static bool show_original(void) {
+    char **expected = copy;
+    return copy && __atomic_compare_exchange_n(&environ, &expected, original, false,
+                                               __ATOMIC_RELAXED, __ATOMIC_RELAXED);
+}
+
+static void before_change(void) {
+    if (pages >= 0 && tessel_variables.is_on)
+        tessel_variables_note_walk();
+    show_original();
+}
+
 static int note_change(const char *name, int result) {
     tessel_variables_note('w', result ? NULL : name);
     tessel_variables.changes += tessel_variables.is_on;
+    if (pages >= 0)
+        tessel_variables_expect_walk();
     return result;
 }
 
@@ -51,11 +107,13 @@ void note_environment(char *const *environment) {
     expect_piped_text();
 }
 
+#define CHANGE(name, function, ...) (before_change(), note_change(name, NEXT(function)(__VA_ARGS__)))
+
 /* An allocator may ask before anything can be looked up. */
 char *getenv(const char *name) {
     size_t size = strlen(name);
     note_read(size ? name : NULL);
-    for (char **each = environ; size && each && *each; each++)
+    for (char **each = tessel_variables_list(); size && each && *each; each++)
         if (!strncmp(*each, name, size) && (*each)[size] == '=')
             return *each + size + 1;
     return NULL;
@@ -67,12 +125,12 @@ int setenv(const char *name, const char *value, int replaces) {
     note_read(replaces ? NULL : name);
     if (!replaces && name && getenv(name))
         return 0;
-    return note_change(name, NEXT(setenv)(name, value, replaces));
+    return CHANGE(name, setenv, name, value, replaces);
 }
 
-int putenv(char *setting) { return note_change(setting, NEXT(putenv)(setting)); }
-int unsetenv(const char *name) { return note_change(name, NEXT(unsetenv)(name)); }
-int clearenv(void) { return note_change("", NEXT(clearenv)()); }
+int putenv(char *setting) { return CHANGE(setting, putenv, setting); }
+int unsetenv(const char *name) { return CHANGE(name, unsetenv, name); }
+int clearenv(void) { return CHANGE("", clearenv); }
 
 /* The C library's own reads pass no hook. */
 char *setlocale(int category, const char *name) {
@@ -80,7 +138,17 @@ char *setlocale(int category, const char *name) {
     return NEXT(setlocale)(category, name);
 }
 
-#define IN_TIME_ZONE(name, ...) (note_read("TZ"), NEXT(name)(__VA_ARGS__))
+static void show_copy(bool *was_shown) {
+    if (*was_shown && copy)
+        environ = copy;
+}
+
+#define IN_TIME_ZONE(name, ...)                                                                    \
+    ({                                                                                             \
+        __attribute__((cleanup(show_copy))) bool was_shown = show_original();                      \
+        note_read("TZ");                                                                           \
+        NEXT(name)(__VA_ARGS__);                                                                   \
+    })
 void tzset(void) { IN_TIME_ZONE(tzset); }
 time_t mktime(struct tm *parts) { return IN_TIME_ZONE(mktime, parts); }
 char *ctime(const time_t *time) { return IN_TIME_ZONE(ctime, time); }
@@ -95,6 +163,12 @@ static void before_fork(void) {
     tessel_variables_note('R', "");
 }
 
+static void in_child(void) {
+    show_original();
+    copy = NULL;
+    pages = -1;
+}
+
 __attribute__((constructor)) static void follow_forks(void) {
-    pthread_atfork(before_fork, NULL, NULL);
+    pthread_atfork(before_fork, NULL, in_child);
 }

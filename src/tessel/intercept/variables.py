@@ -6,6 +6,7 @@ is a letter for one of them and then a name. The letter alone stands for all of 
 
 import contextlib
 import ctypes
+import itertools
 import os
 from collections.abc import Iterator
 
@@ -35,16 +36,43 @@ log = _Log.in_dll(loaded(), "tessel_variables")
 _note = ctypes.PYFUNCTYPE(None, ctypes.c_int, ctypes.c_char_p)(("tessel_variables_note", loaded()))
 
 
+#: Has the next walk of `environ` seen, and adds a listing to the log if there has been one.
+expect_walk = ctypes.PYFUNCTYPE(None)(("tessel_variables_expect_walk", loaded()))
+note_walk = ctypes.PYFUNCTYPE(None)(("tessel_variables_note_walk", loaded()))
+_list = ctypes.PYFUNCTYPE(ctypes.POINTER(ctypes.c_char_p))(("tessel_variables_list", loaded()))
+
+
+def entries() -> list[bytes]:
+    """Return those of `environ`. That is no touch."""
+    found = _list()
+    return [*itertools.takewhile(bool, (found[at] for at in itertools.count()))] if found else []
+
+
+def note_set(key: str) -> None:
+    _note(ord("W" if key[0] == PYTHONS else "w"), os.fsencode(key[1:]))
+
+
+def forget_read(name: str, *, since: int) -> None:
+    """Take a read of `os.environ` out of the end of the log."""
+    for touch in log.touches[since : log.count]:
+        if touch.value == b"R" + os.fsencode(name):
+            touch.value = b""
+
+
+def take_reads_since(count: int) -> list[str]:
+    """Take compiled code's touches by name out of the end of the log. Return the reads' keys."""
+    found = []
+    for touch in log.touches[count : log.count]:
+        letter, name = touch.value[:1], os.fsdecode(touch.value[1:])
+        if letter.islower() and name:
+            found += [COMPILED + name] * (letter == b"r")
+            touch.value = b""
+    return found
+
+
 def note(name: str, *, sets: bool) -> None:
     """Add a use of `os.environ`."""
     _note(ord("W" if sets else "R"), os.fsencode(name))
-
-
-def note_listing() -> None:
-    """Add a read of all that the C library has, even if the log is off by now."""
-    was_on, log.is_on = log.is_on, True
-    _note(ord("r"), b"")
-    log.is_on = was_on
 
 
 def take() -> list[tuple[bool, str]]:

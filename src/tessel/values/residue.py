@@ -91,6 +91,7 @@ class Touches(msgspec.Struct, array_like=True):
     changes: Settings = {}
     restored: list[str] = []  #: Those that it set to the script's own values.
     defaults: list[str] = []  #: The names that it met first, and set only, by `setdefault`.
+    imported: list[str] = []  #: The keys that its imports set, before anything else read them.
 
     def has_read(self, key: str) -> bool:
         return key in self.reads or key not in self.listed.get(key[0], [key])

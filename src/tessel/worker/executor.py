@@ -20,9 +20,11 @@ from msgspec.structs import replace
 
 from tessel.ambient import compiled
 from tessel.ambient.guest import Guest
+from tessel.ambient.imported import reads as _import_reads
 from tessel.ambient.installed import settings
 from tessel.ambient.installed.replayer import GoneTooFar
 from tessel.intercept.variables import log as _touches
+from tessel.intercept.variables import note_walk
 from tessel.protocol.offers import WORTH_KEEPING_SECONDS
 from tessel.protocol.work import SCRATCH_FOLDER, SCRATCH_MARK, Body, Call, Kind, Setup
 from tessel.system.gauge import Gauge
@@ -42,7 +44,7 @@ from tessel.values.imports import Finder
 from tessel.values.nodes import ATOMS, UNPASSED
 from tessel.values.report import TaskReport
 from tessel.values.sheaves import Sheaf
-from tessel.worker import failures
+from tessel.worker import failures, imported
 from tessel.worker.arguments import Arguments
 from tessel.worker.defaults import Defaults
 from tessel.worker.files.read_once import READ_ONCE, orders_for
@@ -62,6 +64,7 @@ _clock, _libraries = time.perf_counter, compiled.LIBRARIES
 def prepare(job: Setup) -> None:
     """Get a job's template process ready to fork workers, or refuse this node for the job."""
     hooks.in_worker = True
+    imported.watch()
     setup.adopt(job)
     compiled.watch()
     properties.watch()
@@ -353,9 +356,8 @@ class Executor:
                 _touches.is_on = True
                 may_have_started |= self._stragglers.await_joined(program.name)
                 _touches.is_on = False
-            if _libraries:
-                self._guest.carried.note_listing()
-            if _touches.count or self._variables.given:
+            note_walk()
+            if _touches.count or self._variables.given or _import_reads:
                 self._residue.note_variables()
             if program.has_finalizers:
                 finalizers.end_task()

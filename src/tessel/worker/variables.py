@@ -1,10 +1,12 @@
 """What a task reads and sets of the environment; see `script.residue.environment`."""
 
+from tessel.ambient import imported as of_imports
 from tessel.ambient import variables
 from tessel.intercept import variables as touches
 from tessel.intercept.variables import COMPILED, PYTHONS
 from tessel.values import hooks
 from tessel.values.residue import Settings, Touches
+from tessel.worker import imported
 
 
 class Variables:
@@ -16,36 +18,44 @@ class Variables:
         #: What the next task finds in place of the script's own. If any, it needs `before_task`.
         self.given: Settings = {}
         self._has_met_setter = False
-        variables.follow()
+        variables.on_read = _on_read
+        imported.watch()
 
     def enter(self, lent: Settings) -> None:
         """The worker has taken on a state of the script's."""
         self._scripts = variables.both()
-        self.given = self._lent = lent
+        self.given = self._lent = imported.given = lent
+        imported.take()
+        touches.expect_walk()
 
     def before_task(self, start: Settings | None) -> None:
-        self.given = self._lent if start is None else start
+        self.given = imported.given = self._lent if start is None else start
         variables.put(self.given)
 
     def after_task(self) -> Touches | None:
         """Undo what the task has set. Return its touches, if its results are to be withheld."""
         found, self.given = Touches(self.given), self._lent
-        written = self._read_log(found)
-        _tell_of_imports(found)
+        imported.given = self._lent
+        written, made = self._read_log(found), imported.take()
+        found.imported = [key for key in made if not found.has_read(key)]
+        found.reads += sorted(of_imports.reads.difference(made, found.reads))
+        of_imports.reads.clear()
         now = variables.both() if written else {}
         for key in sorted(written):
             if now.get(key) != self._scripts.get(key):
                 found.changes[key] = now.get(key)
-            elif key in found.given or not found.has_read(key):
+            elif key in found.given or not (key in made or found.has_read(key)):
                 found.restored.append(key)
+        found.changes |= {key: value for key, value in made.items() if key[0] == of_imports.MARK}
         found.defaults = sorted(variables.defaults)
         variables.defaults.clear()
         variables.put({key: self._scripts.get(key) for key in (*found.given, *found.changes)})
-        self._has_met_setter |= bool(found.changes)
+        touches.expect_walk()
+        self._has_met_setter |= bool(found.changes or found.given)
         is_doubted = self._has_met_setter or variables.is_watched(variables.SET_BY_TASKS)
         if not (found.reads or found.listed or found.changes or found.restored):
             return None
-        if is_doubted or found.given or found.restored:
+        if is_doubted or found.restored or found.listed:  # Any import may set what it would list.
             return found
         hooks.tell("variables", found.reads, found.listed)
         return None
@@ -68,14 +78,9 @@ class Variables:
         return written - {key for key in private if PYTHONS + key[1:] not in written}
 
 
-def _tell_of_imports(found: Touches) -> None:
-    """A worker imports a library once, so to run a call again would not set its variables again."""
-    keys = {PYTHONS + name: value for name, value in variables.asked.items()}
-    asked = {
-        k[1:]: value for k, value in keys.items() if found.has_read(k) and k not in found.given
-    }
-    if asked or variables.imported:
-        hooks.tell("imported variables", asked, variables.imported.copy())
-    variables.all_imported.update(variables.imported)
-    variables.asked.clear()
-    variables.imported.clear()
+def _on_read(name: str) -> None:
+    count = touches.log.count
+    touches.note(name, sets=False)
+    if name and touches.log.count > count and of_imports.importers():
+        of_imports.reads.add(PYTHONS + name)
+        touches.forget_read(name, since=count)

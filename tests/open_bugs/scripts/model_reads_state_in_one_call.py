@@ -1,6 +1,6 @@
-#: Wrong answers
-#: A compiled model or a cached object reads what an earlier call left, but only for an argument that no
-#: trial had. `--check` tries every call of a model. Set everything up in each call.
+#: Proven limits
+#: A call reads what an earlier one left in a compiled model, though no [trial](compiled-models.md#a-model-that-keeps-state)
+#: did. To find that would double every ensemble's cost. `--check` finds it. Set everything up in each call.
 #: Shows: another stdout: exit status 0
 """A model reads its last call's argument in only one call, after its first calls' trials."""
 

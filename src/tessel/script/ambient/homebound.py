@@ -9,6 +9,7 @@ saves trials (see `script.residue`), and serves state that cannot travel.
 """
 
 import ctypes
+import dis
 import functools
 import os
 import re
@@ -47,7 +48,9 @@ class Homebound:
         if sight.only_sets_up and not has_writes:
             self.always = _NO_LIBRARY
         may_set = not self.always and _sets_variables(sight, files)
-        heir.variables.expect(site.number, sight.words if may_set else None)
+        heir.variables.expect(
+            site.number, sight.words if may_set else None, _imports(site.function)
+        )
         if sight.starts_log and site.function not in _logging:
             _logging.add(site.function)
             self.always = self.always or _ONCE
@@ -67,7 +70,7 @@ class Homebound:
                 elif has_no_input(self._sight, library.functions, self._has_writes):
                     first = library.name  # If it changes nothing, later calls need not stay.
         used = (each for library in self._used for each in library.with_needed())
-        changed = (library.name for library in used if self._heir.is_changed(library))
+        changed = (library.name for library in used if self._heir.keeps_calls(library))
         if (reason := self.always or first or next(changed, None)) is None:
             self._heir.expect(self._site, self._used, self._words)
         return reason
@@ -112,6 +115,14 @@ def _sets_variables(sight: Sight, files: list[str]) -> bool:
         or any(each.sets_variables for each in used)
         or any(elf.read(file).imports & variables.SETTERS for file in files)
     )
+
+
+def _imports(function: Any) -> bool:
+    """Say whether a task seems to import a library that the script has not."""
+    steps = [*dis.get_instructions(function)] if hasattr(function, "__code__") else []
+    names = {step.argval.partition(".")[0] for step in steps if step.opname == "IMPORT_NAME"}
+    is_computed = any(step.argval in ("__import__", "import_module") for step in steps)
+    return is_computed or bool(names.difference(sys.stdlib_module_names, sys.modules))
 
 
 def _libraries_in(function: object, words: Iterable[str]) -> set[str]:

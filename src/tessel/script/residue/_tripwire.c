@@ -22,18 +22,22 @@ static int count;
 static PyObject *listener;
 static struct sigaction previous;
 
-/* Each is a bytes object of spans, a start and an end. Other data shares the variables' pages. */
+/* Each is a bytes object of starts and ends, in order. Other data shares the variables' pages. */
 static PyObject *pages, *variables, *reader;
 static int is_hidden;
 
 static int is_within(PyObject *spans, void *address) {
     void **edges = spans ? (void **)PyBytes_AS_STRING(spans) : NULL;
-    for (size_t at = 0; spans && at < PyBytes_GET_SIZE(spans) / sizeof *edges; at += 2) {
-        if (edges[at] <= address && address < edges[at + 1]) {
-            return 1;
+    size_t low = 0, high = spans ? PyBytes_GET_SIZE(spans) / sizeof *edges : 0;
+    while (low < high) {
+        size_t middle = (low + high) / 2;
+        if (edges[middle] <= address) {
+            low = middle + 1;
+        } else {
+            high = middle;
         }
     }
-    return 0;
+    return low % 2;
 }
 
 static void set_hidden(int hides) {
@@ -67,11 +71,24 @@ static int raise_later(void *error) {
     return -1;
 }
 
-static void tell(Wire *wire) {
+/* An error that was put off can be raised as the next listener begins. */
+static PyObject *or_error(PyObject *answer) {
+    PyObject *kind, *traceback;
+    if (answer == NULL) {
+        PyErr_Fetch(&kind, &answer, &traceback);
+        PyErr_NormalizeException(&kind, &answer, &traceback);
+        Py_XDECREF(kind);
+        Py_XDECREF(traceback);
+    }
+    return answer;
+}
+
+static void tell(Wire *wire, int is_late) {
     PyGILState_STATE lock = PyGILState_Ensure();
     PyObject *kind, *value, *traceback;
     PyErr_Fetch(&kind, &value, &traceback);
-    PyObject *answer = listener ? PyObject_CallFunction(listener, "n", wire - wires) : NULL;
+    PyObject *answer =
+        listener ? or_error(PyObject_CallFunction(listener, "ni", wire - wires, is_late)) : NULL;
     if (answer == Py_False) {
         set_armed(wire, 0); /* An earlier fault's `arm_again` may have run inside the listener. */
         Py_AddPendingCall(arm_again, wire);
@@ -83,11 +100,18 @@ static void tell(Wire *wire) {
     PyGILState_Release(lock);
 }
 
+/* A library's own thread cannot wait for Python's lock, whose holder may be waiting for it. */
+static int tell_late(void *wire) {
+    tell(wire, 1);
+    return 0;
+}
+
 static void tell_reader(void *address) {
     PyGILState_STATE lock = PyGILState_Ensure();
     PyObject *kind, *value, *traceback, *callback = Py_XNewRef(reader);
     PyErr_Fetch(&kind, &value, &traceback);
-    PyObject *answer = callback ? PyObject_CallFunction(callback, "K", (uint64_t)address) : NULL;
+    PyObject *answer =
+        callback ? or_error(PyObject_CallFunction(callback, "K", (uint64_t)address)) : NULL;
     if (answer != NULL && PyExceptionInstance_Check(answer)) {
         Py_AddPendingCall(raise_later, Py_NewRef(answer));
     }
@@ -120,7 +144,11 @@ static void on_fault(int number, siginfo_t *about, void *context) {
     for (Wire *wire = wires; about->si_code == SEGV_ACCERR && wire < wires + count; wire++) {
         if ((size_t)((char *)about->si_addr - wire->start) < wire->size) {
             set_armed(wire, 0);
-            tell(wire);
+            if (PyGILState_GetThisThreadState() != NULL) {
+                tell(wire, 0);
+            } else {
+                Py_AddPendingCall(tell_late, wire);
+            }
             errno = error;
             return;
         }
@@ -182,6 +210,12 @@ static PyObject *hide(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+/* The collector reads classes that share the variables' pages. */
+static PyObject *after_collection(PyObject *module, PyObject *args) {
+    hide_again(NULL);
+    Py_RETURN_NONE;
+}
+
 static PyObject *show(PyObject *module, PyObject *unused) {
     set_hidden(0);
     Py_CLEAR(reader);
@@ -203,10 +237,48 @@ static PyObject *disarm(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+typedef struct {
+    PyObject *kinds, *spans, *found;
+} Search;
+
+static int search_in(PyObject *item, void *context) {
+    Search *search = context;
+    PyTypeObject *kind = Py_TYPE(item);
+    if (kind == &PyDict_Type || kind == &PyTuple_Type) { /* The collector may not know these. */
+        return PyObject_GC_IsTracked(item) ? 0 : kind->tp_traverse(item, search_in, search);
+    }
+    int is_large;
+    int points = kind == &PyLong_Type &&
+                 is_within(search->spans, (void *)PyLong_AsLongAndOverflow(item, &is_large));
+    for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(search->kinds); at++) {
+        PyTypeObject *base = (PyTypeObject *)PyTuple_GET_ITEM(search->kinds, at);
+        char *end = (char *)item + (PyType_IsSubtype(kind, base) ? base->tp_basicsize : 0);
+        for (void **word = (void **)(item + 1); word < (void **)end; word++) {
+            points |= is_within(search->spans, *word);
+        }
+    }
+    return points ? PyList_Append(search->found, item) : 0;
+}
+
+static PyObject *pointing_within(PyObject *module, PyObject *args) {
+    PyObject *items;
+    Search search;
+    if (!PyArg_ParseTuple(args, "O!O!S", &PyList_Type, &items, &PyTuple_Type, &search.kinds,
+                          &search.spans)) {
+        return NULL;
+    }
+    if ((search.found = PyList_New(0)) && PyList_Type.tp_traverse(items, search_in, &search)) {
+        Py_CLEAR(search.found);
+    }
+    return search.found;
+}
+
 static PyMethodDef functions[] = {
     {"arm", arm, METH_VARARGS},
     {"release", release, METH_O},
     {"hide", hide, METH_VARARGS},
+    {"pointing_within", pointing_within, METH_VARARGS},
+    {"after_collection", after_collection, METH_VARARGS},
     {"show", show, METH_NOARGS},
     {"disarm", disarm, METH_NOARGS},
     {NULL},

@@ -8,8 +8,10 @@ import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
 
+from tessel.ambient.imported import parts_of
 from tessel.intercept.variables import COMPILED, PYTHONS
 from tessel.protocol.script import Report
+from tessel.script.residue.imported import Imported
 from tessel.values.residue import Settings, Touches
 
 _SCRIPTS = "\0"  # In place of the value of a variable that is as the script has it.
@@ -20,12 +22,13 @@ class Environment:
         self.lock = threading.RLock()
         #: As it is line by line, after the calls that have retired.
         self.left: Settings = {}
-        #: By key, the ticket and the site of the first call that has left it.
+        #: By key, the ticket and the site of the first call that has left it, but for imports.
         self.first_left: dict[str, tuple[int, int]] = {}
         #: The keys that the script has set, each with the next call's ticket.
         self.overridden: deque[tuple[int, str]] = deque()
         #: By key, the tickets between which the script has read it without waiting for calls.
         self.missed: dict[str, range] = {}
+        self.imported = Imported()
 
     def catch_up(self, ticket: int) -> Settings:
         """All calls before this one have retired. Return what it is to find."""
@@ -33,16 +36,26 @@ class Environment:
             _drop(self.left, self.overridden, ticket)
             return self.left.copy()
 
+    def meet(self, touches: Touches, ticket: int) -> None:
+        """Add the marks of those of a call's imports that the script had made before it."""
+        with self.lock:
+            self.left |= {key: "" for key in touches.imported if self.imported.was_own(key, ticket)}
+
     def retire(self, report: Report, touches: Touches) -> str | None:
         """Return the name of a variable that the call has changed too late for the script."""
         with self.lock:
             before = self.left.copy()
             _apply(self.left, touches)
             changed = differing(before, self.left)
+            by_imports, late = self.imported.retire(report, {k: self.left.get(k) for k in changed})
+            changed = [key for key in changed if key not in by_imports]
             for key in changed:
                 self.first_left.setdefault(key, (report.ticket, report.site))
             missed = (k for k in changed for each in (k, k[0]) if self._was_missed(each, report))
-            return next((key[1:] for key in missed), None)
+            return next((key[1:] for key in missed), late)
+
+    def firsts(self) -> dict[str, tuple[int, int]]:
+        return self.first_left | self.imported.first
 
     def _was_missed(self, key: str, report: Report) -> bool:
         return report.ticket in self.missed.get(key, ())
@@ -58,7 +71,13 @@ class Environment:
 
 
 def is_stale(touches: Touches, left: Settings) -> bool:
-    keys = filter(touches.has_read, differing(touches.given, left))
+    unlike = differing(touches.given, left)
+    if not set(unlike).isdisjoint(own := touches.imported):  # It was not the first to import.
+        names = {parts_of(key)[0] for key in unlike}
+        again = (key for key in own if parts_of(key)[0] in names)
+        if any(left.get(key, _SCRIPTS) != touches.changes.get(key, _SCRIPTS) for key in again):
+            return True
+    keys = filter(touches.has_read, unlike)
     return not all(_is_same_default(key, touches, left) for key in keys)
 
 

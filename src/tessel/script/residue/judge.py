@@ -114,6 +114,9 @@ class Judge:
         self._doubted: tuple[int, dict[Variable, Made]] = 0, {}  # A ticket, and what it made.
         self._recency: dict[str, Recency] = defaultdict(Recency)  # By holder.
         self.unread: set[Variable] = set()  #: Trials have shown calls to overwrite these unread.
+        #: By library, the ticket before which a package has used it in the script, with no state.
+        self._overlooked: dict[str, int] = {}
+        self._missed: set[str] = set()  # Those that tasks had changed by then.
         self._samples: State = {}  # The last known value of each variable.
         self._lines: dict[tuple[int, int], _Line] = {}
         self._trial: _Trial | None = None
@@ -127,6 +130,8 @@ class Judge:
     def accepts(self, report: Report, data: bytes) -> bool:
         """Take a call whose turn it is to retire. If it cannot, `starts` has it run again."""
         left = residue.decode_left(data)
+        if left.variables:
+            self.environment.meet(left.variables, report.ticket)
         self.starts.variables = self.environment.catch_up(report.ticket)
         if left.variables and is_stale(left.variables, self.starts.variables):
             self._give_variables(report, left.variables)
@@ -222,6 +227,19 @@ class Judge:
         """Come before each call that seems to use a compiled library."""
         self._last_calls[site] = self._link.next_ticket
         self.suspect(site)
+
+    def matters(self, holder: str) -> bool:
+        """Say whether a library's state is more than the set-up that each process makes itself."""
+        state = residue.held_by(self.state.copy(), [holder])
+        primed = (v.holder for line in [*self._lines.values()] for v in line.primer.state)
+        is_read = holder in primed and _can_travel(state)
+        return bool(state) and (is_read or not has_pointers(state))
+
+    def overlook(self, holder: str) -> None:
+        """The script uses a library without tasks' state. The job stops if that comes to matter."""
+        self._overlooked[holder] = self._link.next_ticket
+        if holder in self.writers:
+            self._missed.add(holder)
 
     def suspect(self, site: int) -> None:
         """A crash of this site's calls may be for want of residue."""
@@ -559,6 +577,11 @@ class Judge:
                 del self.state[variable]
             self.changes += 1
             self._samples |= {v: value for v, value in changes.items() if value.pieces is not None}
+        self._missed.update(
+            v.holder for v in changes if run.report.ticket < self._overlooked.get(v.holder, 0)
+        )
+        for holder in filter(self.matters, [*self._missed]):
+            raise self.refusal([site], holder, f"the script, after {site.file}:{site.line},")
         for holder, lookups in run.left.lookups.items():
             self._drop_entries(holder, lookups)
             if self._recency[holder].is_in_doubt:
@@ -599,6 +622,11 @@ def _is_sampled(calls: int) -> bool:
 
 def _is_known(state: State) -> bool:
     return all(value.pieces is not None for value in state.values())
+
+
+def has_pointers(state: State) -> bool:
+    pieces = (piece for value in state.values() for piece in (value.pieces or {}).values())
+    return not _can_travel(state) or any(piece.links for piece in pieces)
 
 
 def _can_travel(state: State) -> bool:

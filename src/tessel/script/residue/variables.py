@@ -8,9 +8,9 @@ code cannot wait, so each sync that leaves no task unfinished *lends* it their v
 import os
 import sys
 from collections.abc import Iterable, Set
-from typing import Any, NamedTuple
+from typing import Any
 
-from tessel.ambient import state, variables
+from tessel.ambient import imported, state, variables
 from tessel.client.link import Link
 from tessel.client.threads import is_own_thread
 from tessel.intercept import variables as touches
@@ -28,14 +28,6 @@ _NOTICED_WAITS = 4
 _ON_THE_WAY = "tessel.", "os", "collections.abc"  # Modules, from the user to `os.environ`.
 
 
-class _Imported(NamedTuple):
-    """A variable that a library has set as a call imported it."""
-
-    value: str | None
-    ticket: int
-    site: int
-
-
 class Variables:
     def __init__(self, link: Link, judge: Judge, output: Output) -> None:
         self._link, self._judge, self._output = link, judge, output
@@ -44,30 +36,34 @@ class Variables:
         self._asked: set[str] | None = None  # Keys, since the last that seems to work names out.
         self._set_at: dict[str, int] = {}  # By key: the next ticket when the script last set it.
         self._waits = 0
-        self._imported: dict[str, _Imported] = {}  # By name.
+        self._first_call = 0  # The ticket of the latest call that is its line's first.
+        self._lent_imported: Settings = {}
+        imported.on_change, variables.on_load = self._on_import, self._lend_imported
         variables.on_read, variables.on_capture = self._on_read, self._read_log
         file_hooks.listen(dict.fromkeys(file_hooks.SPAWNS, self._on_program))
         output.notices["variables"] = self._on_unchecked_call
-        output.notices["imported variables"] = self._on_imports
 
-    def expect(self, site: int, words: Set[str] | None) -> None:
+    def expect(self, site: int, words: Set[str] | None, may_import: bool) -> None:
         """Come before a site's first call. It has `words` if it seems to set variables."""
         self._read_log()
+        self._first_call = self._link.next_ticket
         if words is not None:
             self._is_expected = True
             self._asked = self._asked if any(map(variables.is_watched, words)) else set()
         if self._may_be_set:
             self._judge.suspect(site)
-            if variables.SET_BY_TASKS not in state.watched:
-                state.watched.add(variables.SET_BY_TASKS)
-                hooks.state_changed()
+        is_doubted = self._may_be_set or may_import or self._environment.imported.first
+        if is_doubted and variables.SET_BY_TASKS not in state.watched:
+            state.watched.add(variables.SET_BY_TASKS)
+            hooks.state_changed()
 
     @property
     def _may_be_set(self) -> bool:
         return self._is_expected or bool(self._environment.first_left)
 
     def after_sync(self) -> None:
-        if self._environment.first_left and self._is_settled:
+        self._lend_imported()
+        if (self._environment.first_left or self._environment.left) and self._is_settled:
             self._read_log()
             left = self._environment.catch_up(self._link.next_ticket)
             if keys := differing(state.lent, left):
@@ -90,8 +86,7 @@ class Variables:
         return self._link.settled >= self._link.next_ticket
 
     def _on_read(self, name: str) -> None:
-        is_told = self._output.cleared() >= self._link.next_ticket
-        if self._environment.left or name in self._imported or not (self._is_settled and is_told):
+        if self._environment.left or not self._is_settled:
             frame: Any = sys._getframe(1)
             while frame.f_globals is vars(variables) and frame.f_back:
                 frame = frame.f_back
@@ -108,11 +103,13 @@ class Variables:
         environment, name, ticket = self._environment, key[1:], self._link.next_ticket
         if self._set_at.get(key) == ticket:
             return
+        if not name and self._first_call >= self._link.settled:
+            self._output.before_use()  # That call shows what its line's imports set.
         with environment.lock:
             self._take_imported(name)
             is_foreseen = not name or variables.is_watched(name) or self._is_new(key)
             if not ((self._may_be_set and is_foreseen) or key in environment.first_left):
-                self._miss(key)
+                self._miss(key, by_import=bool(name and imported.importers()))
                 return
         self._waits += not self._is_settled
         if self._waits == _NOTICED_WAITS and not self._is_settled:
@@ -125,15 +122,38 @@ class Variables:
         self._take_imported(name)
         left = environment.catch_up(min(ticket, self._link.settled))
         self.after_sync()
-        if taken := {each: value for each, value in left.items() if name in ("", each[1:])}:
+        if taken := {
+            each: value
+            for each, value in left.items()
+            if name in ("", each[1:]) and each[0] != imported.MARK
+        }:
             variables.put(taken)
             self._override(taken)
 
+    def _imports_left(self) -> Settings:
+        environment = self._environment
+        with environment.lock:
+            found = environment.imported
+            return {
+                key: environment.left[key]
+                for key, (ticket, _) in found.first.items()
+                if key in environment.left and key not in environment.first_left
+                if key[0] != imported.MARK and key not in found.own
+                if self._set_at.get(key, 0) <= ticket
+            }
+
     def _take_imported(self, name: str) -> None:
-        keys = PYTHONS + name, COMPILED + name
-        if (found := self._imported.get(name)) and self._set_at.get(keys[0], 0) <= found.ticket:
-            variables.put(dict.fromkeys(keys, found.value))
-            hooks.state_changed()
+        if taken := {k: value for k, value in self._imports_left().items() if name in ("", k[1:])}:
+            variables.put(taken)
+            self._override(taken)
+
+    def _lend_imported(self) -> None:
+        """Give them to the script's compiled code."""
+        if self._environment.imported.first and not is_own_thread():
+            self._read_log()
+            left = {key: value for key, value in self._imports_left().items() if key[0] == COMPILED}
+            variables.put(dict(left.items() - self._lent_imported.items()))
+            self._lent_imported |= left
 
     def _is_new(self, key: str) -> bool:
         """A task may work a name out, so the user's own first read of each waits."""
@@ -145,22 +165,29 @@ class Variables:
         self._asked.update([key] * sources.is_users(frame.f_code.co_filename))
         return key in self._asked
 
-    def _miss(self, key: str) -> None:
-        first = self._environment.missed.get(key, range(self._set_at.get(key, 0), 0)).start
-        self._environment.missed[key] = range(first, self._link.next_ticket)
+    def _miss(self, key: str, *, by_import: bool = False) -> None:
+        """An import that goes on to set the variable has missed no other import's."""
+        found = self._environment.imported
+        others = [] if key in found.own else [found.doubted if by_import else found.missed]
+        for missed in self._environment.missed, *others:
+            first = missed.get(key, range(self._set_at.get(key, 0), 0)).start
+            missed[key] = range(first, self._link.next_ticket)
 
     def _read_log(self) -> None:
         """Take in what the script has set, and what its compiled code has read."""
-        if not touches.log.count:
+        if not (touches.log.count or imported.reads):
             return
         environment, written = self._environment, set()
         with environment.lock:
             behind = differing(state.lent, environment.left)
-            for sets, key in touches.take():
+            had = self._lent_imported.keys() | environment.imported.own.keys()
+            behind = [key for key in behind if key not in had or key in environment.first_left]
+            by_imports, imported.reads = imported.reads, set()
+            for sets, key in *touches.take(), *((False, key) for key in by_imports):
                 if sets:
                     written.add(key)
                 elif key[1:] and key not in written:
-                    self._miss(key)
+                    self._miss(key, by_import=key in by_imports)
                     if key in behind and all(key != each for _, each in environment.overridden):
                         self._object(key, "the script's compiled code")
         if COMPILED in written:
@@ -184,29 +211,23 @@ class Variables:
     def _on_unchecked_call(self, reads: list[str], listed: dict[str, list[str]]) -> None:
         """Nothing said that a task would set a variable, so its results were not withheld."""
         found, output = Touches({}, reads, listed), self._output
-        for key, (ticket, _) in [*self._environment.first_left.items()]:
+        for key, (ticket, _) in self._environment.firsts().items():
             if ticket < output.ticket and found.has_read(key):
                 self._object(key, "a later task")
 
-    def _on_imports(self, asked: Settings, imported: Settings) -> None:
-        """A call has found these values, and its imports have set those. Both are by name."""
-        ticket, environment = self._output.ticket, self._environment
-        late = []
+    def _on_import(self, mark: str, change: imported.Change) -> None:
+        """The script's own import has set a variable. A task's may have come first."""
+        environment = self._environment
         with environment.lock:
-            for name in imported.keys() - self._imported.keys():
-                self._imported[name] = _Imported(imported[name], ticket, self._output.site)
-                was_missed = ticket in environment.missed.get(PYTHONS + name, ())
-                if was_missed and variables.value_of(name) != imported[name]:
-                    late.append((name, "the script"))
-            for name in asked.keys() & self._imported.keys():
-                value, first, _ = self._imported[name]
-                is_overridden = first < self._set_at.get(PYTHONS + name, 0)
-                if first < ticket and asked[name] != value and not is_overridden:
-                    late.append((name, "a later task"))
-        for name, user in late:
-            site = self._imported[name].site
-            self._output.object_to(self._judge.missed_variable(site, name, user), site)
+            if mark in environment.left:
+                variables.put(change.old)
+                self._take_imported(imported.parts_of(mark)[0])
+                return
+            environment.imported.note_own({mark: "", **change.new}, self._link.next_ticket)
+            self._read_log()
+            set_at = max(self._set_at.get(key, 0) for key in change.new)
+            environment.imported.missed[mark] = range(set_at)
 
     def _object(self, key: str, user: str) -> None:
-        site = self._environment.first_left[key][1]
+        site = self._environment.firsts()[key][1]
         self._output.object_to(self._judge.missed_variable(site, key[1:], user), site)
