@@ -34,8 +34,12 @@ can be found would stop SymPy's `lambdify` and astropy's tables. Counting every 
 
 Knowing one library could narrow this: SQLite, say, can be asked for its schema's version. Tessel has no such list.
 
-## What this does not prove
+## From one task to another: the result can vary
 
-If a *task* reads what an earlier *task* left there, the result depends on whether one worker ran both. That is not the same in every
-run, so it stays a wrong answer, `worker_keeps_private_state`. Only a clean start for each call would end that. A fork costs 10 to 147 ms
+If a *task* reads what an earlier *task* left there, the result depends on whether one worker ran both. So `worker_keeps_private_state`
+falls short of the promise that a limit's result is the same in every run. Its twin is `tasks-read-a-cached-database` in
+`tests/residue/cases/fills.txt`. `--check` gives a fault if both its normal runs are wrong alike, and a note if they print two different wrong
+lines. It says nothing if one of them happens to be right.
+
+Only a clean start for each call would end that. A fork costs 10 to 147 ms
 a task, and JAX would compile anew in each. Putting places back cannot reach compiled memory, and empties the twins' caches.

@@ -98,3 +98,10 @@ if os.environ.get("SPARED", str(os.getppid())) != str(os.getppid()):
     assert (tmp_path / "log").read_text() == "12"
     assert EMBEDDED.run(tmp_path).status == 0
     assert (tmp_path / "log").read_text() == "12"
+
+
+def test_notes_a_line_that_varies_only_in_normal_runs(tmp_path):
+    (tmp_path / SCRIPT).write_text(text := with_imports(f"{WHERE}print(is_here or time.time())\n"))
+    run = CHECK.run(tmp_path)
+    assert run.status == 0, str(run)
+    assert f"line {len(text.splitlines())}: note: what this prints varies" in run.stderr

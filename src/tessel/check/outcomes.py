@@ -39,6 +39,10 @@ class _Outcome(NamedTuple):
     files: dict[str, str]  #: What each changed path holds.
     places: dict[int | str, str]  #: Of the code that printed at a position, or wrote a path.
 
+    def printer_of(self, position: int) -> str:
+        starts = (at for at in range(position, -1, -1) if at in self.places)
+        return self.places.get(next(starts, 0), "")
+
 
 class _NotCompared(Exception):
     pass
@@ -51,6 +55,7 @@ class Outcomes:
         self._script = f"tessel: {options.script}: "
         self._faults: list[tuple[str, str]] = []
         self._obstacle = ""
+        self._varying: set[str] = set()  # Places of lines that only line by line repeats.
         try:
             if transaction.current:
                 raise _NotCompared("this command has an unfinished job")
@@ -65,6 +70,12 @@ class Outcomes:
     def report(self, findings: Findings) -> None:
         if self._obstacle:
             findings.note(f"not compared with a normal run: {self._obstacle}", self._script)
+        for place in sorted(self._varying):
+            findings.note(
+                "what this prints varies between normal runs, and not line by line. Unless it is a"
+                f" time, it depends on what workers keep. {_FIX}",
+                place or self._script,
+            )
         for problem, place in self._faults:
             findings.fault(f"{problem}. {_FIX}", place or self._script)
 
@@ -108,10 +119,11 @@ class Outcomes:
         for lines in zip_longest(*(run.lines for run in runs), fillvalue=b""):
             words = zip_longest(*map(bytes.split, lines))
             if _differ(*lines) or any(_differ(*each) for each in words):
-                starts = [at for at in right.places if type(at) is int and at <= position]
                 problem = f"a normal run prints {_shown(lines[1])} here, and not {_shown(lines[0])}"
-                yield problem, right.places.get(max(starts, default=0), "")
+                yield problem, right.printer_of(position)
                 break
+            if lines[0] == lines[2] and lines[0] not in lines[1::2]:
+                self._varying.add(right.printer_of(position))
             position += len(lines[0])
         for path in sorted({*right.files, *runs[1].files}):
             if _differ(*(run.files.get(path) for run in runs)):

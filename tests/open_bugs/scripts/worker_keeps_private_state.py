@@ -1,6 +1,7 @@
-#: Wrong answers
+#: Proven limits
 #: A task depends on what an earlier one left where a library [keeps its caches](libraries.md#what-each-process-keeps-to-itself),
-#: such as a table in a cached SQLite connection. It finds that only if both run in one worker. Have each task set up all it needs.
+#: such as a table in a cached SQLite connection. It finds that only if both run in one worker, so the result can vary
+#: between runs, and `--check` can miss it. Have each task set up all that it needs.
 #: Shows: another stdout: exit status 0
 """Four tasks run at once, and each adds a table to a database in memory that a cache keeps."""
 
@@ -23,4 +24,4 @@ def prepare(member):
     return len(database().execute("select name from sqlite_master").fetchall())
 
 
-print([prepare(member) for member in range(4)])
+print(4 in [prepare(member) for member in range(4)])
