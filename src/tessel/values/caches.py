@@ -109,10 +109,30 @@ class Watched:
     def _clear(self) -> None:
         Cache.cache_clear(self.cache)
         self.tally.tell()
+        self.tally.tell_owners(catalog.keys.get(id(self.cache), ""), None)
         hooks.forget_entries(holder_of(self.cache))
         hooks.tell("cleared", catalog.keys.get(id(self.cache), ""))
 
     def _fill(self, /, *args: Any, **kwargs: Any) -> Any:
+        given, key = [*args, *kwargs.values()], catalog.keys.get(id(self.cache))
+        owners = [each for each in given if type(each) not in ATOMS and _is_own_key(each)]
+        if not (key and owners):
+            return self._fill_and_tell(args, kwargs)
+        misses = self.cache.cache_info().misses
+        hooks.tell("owning", key)
+        try:
+            result = self._fill_and_tell(args, kwargs)
+        finally:
+            has_printed = not hooks.withdraw("owning", key) and hooks.in_worker
+        rest = [each for each in given if type(each) in ATOMS or not _is_own_key(each)]
+        is_deep = self.cache.cache_info().misses != misses and not self._is_watched
+        for owner in owners:
+            self.tally.note_owner(owner, None if is_deep else rest, result, has_printed=has_printed)
+        if not hooks.in_worker:
+            self.tally.tell_owners(key, [])
+        return result
+
+    def _fill_and_tell(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         key, arguments = catalog.keys.get(id(self.cache)), (args, tuple(kwargs.items()))
         name = key and _name_of(arguments)
         variable = Variable(holder_of(self.cache), name) if name else None
@@ -399,6 +419,12 @@ def tell_fills(cache: Any, before: Any) -> None:
         has_hits = 1 < (before.maxsize or 0) <= SMALL and cache.cache_info().hits != before.hits
         if has_hits and (found := copy.lookups(before)):
             hooks.tell("used", catalog.keys.get(id(cache), ""), found.names)
+
+
+def tell_owners(reached: list[Any], outputs: list[list[Any]]) -> None:
+    for cache in reached:
+        if type(copy := _known.get(id(cache))) is Copy:
+            copy.tally.tell_owners(catalog.keys.get(id(cache), ""), outputs)
 
 
 def are_reached() -> bool:

@@ -10,26 +10,33 @@ import dis
 import functools
 import io
 import itertools
+import os
+import re
 import sys
 import traceback
 import weakref
-from types import CodeType, FrameType, GeneratorType
+from collections import deque
+from collections.abc import Iterator
+from types import CodeType, FrameType, GeneratorType, GetSetDescriptorType, MemberDescriptorType
 from typing import Any, NoReturn
 
 from tessel.cpython.instances import own_dict
 from tessel.values import errors, hooks, reducers
 from tessel.values._openings import dict_of, watched
 from tessel.values.errors import TaskMisuse
+from tessel.values.nodes import ATOMS
 
 ABSENT: Any = object()  #: Stands for an attribute that is not there.
 _OPEN, _CLOSED, _CLOSABLE = " open", " closed", " closable"  # How a mark can end.
 _UNSEEN = "__getstate__", "__reduce__", "__reduce_ex__", "__del__"  # They run for copies alone.
+_CONTENTS, _CONTAINERS = re.compile(r"\|\S*"), (list, dict, set, deque)
 
 
 class _Gap:
     def __init__(self, mark: str, blank: Any, owner: object) -> None:
         self.mark, self.blank, self.owner = mark, blank, owner
         self.error: TaskMisuse | None = None  #: From its first read on.
+        self.files: set[tuple[str, int]] = set()  #: Those open by then, if it had contents.
         self.is_closed = False  #: By way of a stand-in.
 
     def suits(self, reader: CodeType, name: str) -> bool:
@@ -65,9 +72,11 @@ _errors = weakref.WeakSet[TaskMisuse]()
 
 def mark_of(item: Any) -> str:
     """Describe what cannot travel, so that one made anew can be told to be its like."""
-    position = None
+    position: object = None
     with contextlib.suppress(OSError, ValueError):
-        position = item.tell() if issubclass(type(item), io.IOBase) and item.readable() else None
+        if issubclass(type(item), io.IOBase) and item.readable() and item.seekable():
+            position = "unknown"  # A text file does not tell while it is iterated over.
+            position = item.tell()
     if type(item) is GeneratorType:
         position = item.gi_frame.f_lasti if item.gi_frame else -1
     state = ""
@@ -76,7 +85,38 @@ def mark_of(item: Any) -> str:
             state = _CLOSED if item.closed else _OPEN
         elif hasattr(type(item), "close") and item:
             state = _CLOSABLE
-    return f"{type(item).__name__} {position}{state}"
+    return f"{'|'.join([type(item).__name__, *_contents(item)])} {position}{state}"
+
+
+def is_like(item: Any, mark: str) -> bool:
+    """A `__setstate__` is trusted to have brought back the contents."""
+    return _CONTENTS.sub("", mark_of(item)) == _CONTENTS.sub("", mark)
+
+
+def _contents(item: Any) -> list[str]:
+    """Return the names of its public counters and containers that are not blank."""
+    counters = (name for name, each in compiled_attributes(item) if type(each) is int and each)
+    held = reducers.attributes(item).items()
+    containers = (str(name) for name, each in held if type(each) in _CONTAINERS and each)
+    return [name for name in (*counters, *containers) if name.isidentifier() and name[0] != "_"]
+
+
+def compiled_attributes(item: Any) -> Iterator[tuple[str, object]]:
+    """Only atoms count, since anything else may be made anew at each look."""
+    for base in type(item).__mro__:
+        for name, member in vars(base).items():
+            if type(member) in (GetSetDescriptorType, MemberDescriptorType) and name[:1] != "_":
+                with contextlib.suppress(Exception):
+                    if type(value := member.__get__(item)) in ATOMS:
+                        yield name, value
+
+
+def _open_files() -> set[tuple[str, int]]:
+    found = set()
+    for name in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            found.add((name, os.fstat(int(name)).st_ino))
+    return found
 
 
 def note(copy: Any, name: str, mark: str) -> None:
@@ -145,6 +185,24 @@ def _only_closes(code: CodeType, name: str) -> bool:
     return "close" in code.co_names and uses <= {"close", "closed"}
 
 
+def _can_stand_in(value: Any, gap: _Gap, setter: FrameType) -> bool:
+    """A new one may lack the old one's contents only if it has opened a file that can hold them.
+
+    A file that is opened anew is put where the old one was, if the setter does no more.
+    """
+    kind, position, *_ = (mark := gap.mark).split()
+    if position == "None":
+        if hasattr(type(value), "__next__"):
+            return issubclass(type(value), io.IOBase)
+        return {*kind.split("|")[1:]} <= {*_contents(value)} or bool(_open_files() - gap.files)
+    steps = dis.get_instructions(setter.f_code)
+    after = next(step for step in steps if step.offset > setter.f_lasti)
+    is_last = after.is_jump_target or (after.argval is None and "CONST" in after.opname)
+    if is_last and position.isdigit() and issubclass(type(value), io.IOBase) and value.seekable():
+        value.seek(int(position))
+    return is_like(value, mark)
+
+
 class Watch:
     """Stands in a class for one attribute, and acts as if it were not there."""
 
@@ -174,7 +232,9 @@ class Watch:
             hidden.__set__(instance, value)
         else:
             vars(instance)[self._name] = value
-        close(instance, self._name)
+        is_refilled = (gap := _gaps.get((id(instance), self._name))) and gap.error in errors.raised
+        if not (gap and is_refilled) or _can_stand_in(value, gap, _reader()):
+            close(instance, self._name)
 
     def __delete__(self, instance: Any) -> None:
         hooks.reading_attribute(instance, self._name)
@@ -203,11 +263,13 @@ class Watch:
         reader = _reader()
         if not any(frame.f_code.co_name in _UNSEEN for frame, _ in traceback.walk_stack(reader)):
             gap.error = self.error_for(gap, reader)
+            gap.files = _open_files() if "|" in gap.mark else set()
 
     def error_for(self, gap: _Gap, reader: FrameType) -> TaskMisuse:
+        kind = _CONTENTS.sub("", gap.mark).split()[0]
         error = errors.misuse(
             f"{reader.f_code.co_filename}:{reader.f_lineno} reads `{self._name}` of a"
-            f" {self._cls.__name__} from another process. There it is a {gap.mark.split()[0]},"
+            f" {self._cls.__name__} from another process. There it is a {kind},"
             " which cannot be sent, and the class's pickle does not make its like. Have"
             " `__setstate__` do that, or make it where it is used"
         )

@@ -5,14 +5,12 @@ own business, as in `compare`.
 """
 
 import collections
-import contextlib
-from collections.abc import Iterator
-from types import FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
-from tessel.values import definitions, digests, outlines, reducers
+from tessel.values import definitions, digests, gaps, outlines, reducers
 from tessel.values.compare import is_cache
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS
@@ -36,7 +34,7 @@ def signs(root: Any) -> Signs:
             unvisited += inside
         else:
             attributes = _attributes(item)
-            shown = {"": 0, **dict(_compiled_attributes(item)), **attributes}
+            shown = {"": 0, **dict(gaps.compiled_attributes(item)), **attributes}
             found |= {(id(item), name): digests.digest([each]) for name, each in shown.items()}
             unvisited += attributes.values()
     return found
@@ -57,13 +55,3 @@ def _attributes(item: Any) -> dict[str, Any]:
     is_lazy = hasattr(type(item), "__getattr__")  # It may keep each function that it looks up.
     public = {n: e for n, e in found.items() if n[:1] != "_" and not (is_lazy and callable(e))}
     return {name: each for name, each in public.items() if not is_cache(type(item), name, None)}
-
-
-def _compiled_attributes(item: Any) -> Iterator[tuple[str, object]]:
-    """Only atoms count, since anything else may be made anew at each look."""
-    for base in type(item).__mro__:
-        for name, member in vars(base).items():
-            if type(member) in (GetSetDescriptorType, MemberDescriptorType) and name[:1] != "_":
-                with contextlib.suppress(Exception):
-                    if type(value := member.__get__(item)) in ATOMS:
-                        yield name, value

@@ -2,11 +2,11 @@
 
 import marshal
 import time
-from typing import Any
+from typing import Any, NamedTuple
 
 from xxhash import xxh3_64_intdigest as hash64
 
-from tessel.values import hooks, made
+from tessel.values import hooks, made, members
 from tessel.values.nodes import ATOMS
 from tessel.values.residue import OBJECT, SERIAL
 
@@ -16,6 +16,13 @@ _MOST_ENTRIES = 1024  #: That one task lists for one cache.
 #: The script's globals may change between any two fills. Past both, it looks only if it must.
 _FREE_LOOKS, _FREE_SECONDS = 32, 0.1
 unlisted: set[str] = set()  #: In the script, the caches that have entries which nobody has listed.
+
+
+class _Fill(NamedTuple):
+    key: int
+    result: Any
+    digest: int | None
+    is_repeatable: bool
 
 
 def hash_of(name: str) -> int:
@@ -34,6 +41,8 @@ class Tally:
     def __init__(self, function: Any) -> None:
         self._function = function
         self._found: dict[tuple[str, str, bool], tuple[int | None, dict[int, int | None]]] = {}
+        #: By id, each object in a key, with its name and its entries. See `tell_owners`.
+        self._owners: dict[int, tuple[object, str, list[_Fill]]] = {}
         self._count, self._looks, self._seconds = 0, 0, 0.0
 
     def note(self, cache: str, name: str, given: list[Any], result: Any, has_opened: bool) -> None:
@@ -49,6 +58,34 @@ class Tally:
 
     def note_unseen(self, cache: str, name: str, given: list[Any]) -> None:
         self._entries(cache, name, given, False, must_look=True)[ANY] = None
+
+    def note_owner(self, owner: object, rest: object, result: Any, *, has_printed: bool) -> None:
+        """`rest` is that of the key, or None for any. With no digest, its source stands for it."""
+        fills = self._owners.setdefault(id(owner), (owner, hooks.name_of(owner), []))[2]
+        if len(fills) > _MOST_ENTRIES and not has_printed:
+            return
+        key = ANY if rest is None or len(fills) >= _MOST_ENTRIES else made.digest(rest) or ANY
+        if key == ANY or (digest := made.digest(result)) is None:
+            result, digest = None, made.digest_of_sources(self._function, owner)
+        fills.append(_Fill(key, result, digest, not has_printed))
+
+    def tell_owners(self, cache: str, outputs: list[list[Any]] | None) -> None:
+        """An object keeps its entries line by line, though here a task's output is a new copy.
+
+        With no `outputs` yet, any object may be a written one.
+        """
+        owners, self._owners = self._owners, {}
+        has_unnamed = hooks.in_worker and not all(name for _, name, _ in owners.values())
+        places = {
+            id(each): index
+            for index, group in enumerate(outputs if outputs and has_unnamed else ())
+            for each in members.mutable_objects(group, members.stop_at_pending)
+        }
+        for key, (owner, name, fills) in owners.items():
+            if (where := name or places.get(key, -1 if outputs is None else None)) is not None:
+                source = made.digest_of_sources(self._function, owner)
+                found = [(e.key, e.digest, e.is_repeatable and _is_as_made(e)) for e in fills]
+                hooks.tell("owned", cache, where if hooks.in_worker else owner, source, found)
 
     def tell(self) -> None:
         found, self._found, self._count = self._found, {}, 0
@@ -67,3 +104,7 @@ class Tally:
                 self._seconds += time.thread_time() - began
             self._found[key] = source, {}
         return self._found[key][1]
+
+
+def _is_as_made(fill: _Fill) -> bool:
+    return type(fill.result) in ATOMS or made.digest(fill.result) == fill.digest

@@ -171,7 +171,7 @@ def _fill(value: Any, parts: tuple[Any, ...]) -> None:
     found = made | sent
     reducers.set_attributes(value, {name: found[name] for name in order if name in found})
     for name, mark in marks.items():
-        if gaps.mark_of(made.get(name, ABSENT)) != mark:
+        if not gaps.is_like(made.get(name, ABSENT), mark):
             gaps.note(value, name, mark)
 
 

@@ -30,6 +30,7 @@ from tessel.protocol.work import SCRATCH_FOLDER, SCRATCH_MARK, Body, Call, Kind,
 from tessel.system.gauge import Gauge
 from tessel.values import (
     blanks,
+    caches,
     codec,
     errors,
     finalizers,
@@ -436,6 +437,8 @@ class Executor:
     def _store(
         self, call: Call, program: Program, groups: list[list[Any]], matching: Matching | None
     ) -> None:
+        if program.caches:
+            caches.tell_owners(program.caches, groups)
         # Outputs that share with each other must come apart, as they would if they were stored.
         apart = matching is not None and matching.is_apart
         if groups and program.results and type(groups[0][0]) is recorder.Handle:
@@ -516,6 +519,7 @@ class Executor:
 
     def _store_partial(self, call: Call, program: Program, arguments: Arguments) -> None:
         matching, first = None, call.ticket + 1
+        caches.tell_owners(program.caches, [[]] * program.results + arguments.writes)
         if self._is_followed:
             with contextlib.suppress(CannotTravel):  # Then the output is not stored either.
                 matching = self._review(call, program, arguments, [[None]] * program.results)

@@ -79,7 +79,7 @@ class Lazy:
     def _leave_handle(self, own: _Attribute, value: Any) -> State:
         entry, variable = own.entry, own.variable
         is_changed = not entry or entry.has_lost_change() or entry.look() is not None
-        handle = lazy.Handle(type(value).__name__, own.source or 0, is_changed)
+        handle = lazy.Handle(f"{type(value).__name__} None", own.source or 0, is_changed)
         is_new = own.source is not None or own.start == FRESH or own.length is not None
         self._kept[variable] = value, (state := lazy.of_handle(handle) if is_new else own.start)
         inside = variable._replace(holder=f"the object in {variable.holder}")

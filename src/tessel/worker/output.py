@@ -34,7 +34,7 @@ _ADD_SEALS, _SEAL_SHRINK = 1033, 2
 _MAX_COPIED_BYTES = 2**20  # Between calls.
 #: The events of a forked process that outlive it, line by line.
 _LASTING = ("log",)
-_OF_FILLS = "filling", "filled", "cleared", "recursing", "made"
+_OF_FILLS = "filling", "filled", "cleared", "recursing", "made", "owning"
 
 
 def _memory_file() -> int:

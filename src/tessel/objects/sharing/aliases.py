@@ -142,7 +142,7 @@ class Aliases:
     #: Told of each synced version that calls have had to do with, and its objects by tag.
     on_sync: Callable[[int, dict[int, Any]], None] = staticmethod(lambda version, tagged: None)
     #: Told of each call that brings objects or has inputs.
-    on_objects: Callable[[int, Encoder], None] = staticmethod(lambda ticket, encoder: None)
+    on_objects: Callable[[int, Encoder, int, Sequence[Any]], None] = staticmethod(lambda *_: None)
 
     def note_call(
         self, ticket: int, site: int, inputs: list[int], writes: Sequence[Any], first: int,
@@ -167,7 +167,7 @@ class Aliases:
         if keeper.has_young:
             self._look_around(ticket)
         if encoder.objects or inputs:
-            self.on_objects(ticket, encoder)
+            self.on_objects(ticket, encoder, first, writes)
         if encoder.objects:
             last = self._last_lent.get(site)
             is_usual = last and last[0] == encoder.numbers and not (written or encoder.sealed)

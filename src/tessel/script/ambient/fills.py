@@ -18,6 +18,8 @@ _libc = ctypes.PyDLL(None)
 _C_STDOUT = ctypes.c_void_p.in_dll(_libc, "stdout")
 _MOST_ENTRIES = 2**17  #: That are remembered for one cache and set of objects.
 _Digest = int | None  #: None is unknown.
+#: Digests of an entry and its source, and whether it can be made again, with where it first was.
+_Owned = dict[tuple[_Digest, int, bool], int]
 
 
 class _Made:
@@ -64,10 +66,17 @@ class Fills:
         output.notices |= {"made": self._compare, "used": self._note_uses}
         #: By recursive cache, the first call that printed, and whether any had inner levels.
         self._printers: dict[str, tuple[int, bool]] = {}
+        output.notices |= {"owning": lambda cache: None, "owned": self._compare_with_ancestors}
+        #: By cache, a part of a `Line`, and key.
+        self._owned: dict[str, dict[int, dict[int, _Owned]]] = collections.defaultdict(dict)
         hooks.tell = self._tell
 
     def _tell(self, *event: Any) -> None:
         _libc.fflush(_C_STDOUT)
+        if event[0] == "owned":  # By its turn, the object may have been written again.
+            name, line = self._objects.name_of(event[2]), self._objects.line_of(event[2])
+            place = self._objects.names_in(0).line_of(name)[0], line
+            event = *event[:2], place, *event[3:]
         self._output.tell(*event)
 
     def _before_recursion(self, cache: str, is_tasks: bool) -> None:
@@ -123,17 +132,44 @@ class Fills:
     def _compare(
         self, cache: str, objects: str, source: _Digest, entries: dict[int, _Digest], is_tasks: bool
     ) -> None:
-        made, name = self._made[cache].setdefault(self._own(objects), _Made()), _name_of(cache)
+        made = self._made[cache].setdefault(self._own(objects), _Made())
         if not made.agrees_with(source, entries):
-            problem = (
-                f"an earlier task filled the cache of {name}, and an object, a global or a file"
-                f" that it reads has changed since. Call {name}.cache_clear() after the change, or"
-                " call it once in the script to keep the old result"
-            )
-            self._output.object_to(TaskMisuse(problem), self._output.site)
+            self._object(cache)
         made.add(source, entries, is_tasks)
         if made.unlisted:
             tally.unlisted.add(cache)
+
+    def _compare_with_ancestors(
+        self, cache: str, where: Any, source: int, fills: list[tuple[int, _Digest, bool]]
+    ) -> None:
+        """Nothing says which of an earlier version's objects this is, so any will do."""
+        is_tasks = type(where) is not tuple
+        place, line = (
+            self._objects.names_in(self._output.ticket).line_of(where) if is_tasks else where
+        )
+        tables = [self._owned[cache].setdefault(root, {}) for root in line or [place]]
+        place += type(where) is int  # The readers of an output do not know its objects by that.
+        for key, digest, is_repeatable in fills:
+            agreements = [
+                can_repeat and (its == digest if key == each else its_source == source)
+                for table in tables
+                for each in (table if key == tally.ANY else table.keys() & {key, tally.ANY})
+                for (its, its_source, can_repeat), first in table[each].items()
+                if first != place
+            ]
+            if agreements and not any(agreements):
+                self._object(cache, ", or its entry cannot be made again for a written object")
+            elif is_tasks and not (agreements and is_repeatable):
+                tables[0].setdefault(key, {}).setdefault((digest, source, is_repeatable), place)
+
+    def _object(self, cache: str, other_cause: str = "") -> None:
+        name = _name_of(cache)
+        problem = (
+            f"an earlier task filled the cache of {name}, and an object, a global or a file that it"
+            f" reads has changed since{other_cause}. Call {name}.cache_clear() after the change, or"
+            " call it once in the script to keep the old result"
+        )
+        self._output.object_to(TaskMisuse(problem), self._output.site)
 
     def _own(self, arguments: str) -> str:
         return self._objects.names_in(self._output.ticket).own(arguments)
@@ -141,6 +177,7 @@ class Fills:
     def _forget(self, cache: str, arguments: str = "") -> None:
         self._printers.pop(cache, None)
         self._made.pop(cache, None)
+        self._owned.pop(cache, None)
         (self._entries[cache] if arguments else self._entries).pop(
             self._own(arguments) or cache, None
         )

@@ -10,7 +10,7 @@ import os
 import sys
 import traceback
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from types import FrameType
 from typing import Any
 
@@ -51,6 +51,7 @@ class Entries:
     def __init__(self, link: Link, judge: Judge, output: Output) -> None:
         self._link, self._judge, self._output = link, judge, output
         self._process = os.getpid()
+        link.on_dropped.append(judge.objects.lineage.forget)
         self._filled: set[str] = set()  # Holders.
         hooks.make_entry, hooks.name_of = self._make, judge.objects.name_of
         hooks.before_entry, hooks.forget_entries = self._wait, self._forget
@@ -68,10 +69,11 @@ class Entries:
         #: It must also delete these, which may have been emptied unseen: owners and attributes.
         self._doubtful: dict[Variable, tuple[Any, str]] = {}
 
-    def note_call(self, ticket: int, encoder: Encoder) -> None:
+    def note_call(self, ticket: int, encoder: Encoder, first: int, writes: Sequence[Any]) -> None:
         if not (hooks.has_sent_properties or caches.are_reached()):
             return
         self._judge.objects.note_call(ticket, encoder)
+        self._judge.objects.note_lines(ticket, first, writes)
         for each in encoder.objects[encoder.written_objects :] if watched else ():
             if id(each) in watched and (
                 (names := self._lazy.new_tables(each)) or has_lent_its_dict(each)

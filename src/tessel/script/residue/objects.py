@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable, Container, Sequence
 from typing import Any, TypeVar
 
+from tessel.script.residue.lineage import Line, Lineage
 from tessel.values import caches, gaps, hooks, lazy, properties
 from tessel.values._openings import watched
 from tessel.values.by_class import ByClass
@@ -44,6 +45,18 @@ class Names:
 
     def __init__(self, ticket: int, serials: dict[int, int], inputs: Sequence[int] = ()) -> None:
         self._ticket, self.serials, self.inputs = ticket, serials, inputs
+        #: Of its objects, inputs and written outputs: by serial, or by version times `INPUT_STEP`.
+        self.lines: dict[int, Line] = {}
+
+    def line_of(self, where: str | int) -> tuple[int, Line | None]:
+        """Take an object's name or an output's position, or -1 for all that the call writes."""
+        if isinstance(where, int):
+            key = (self._ticket + 1 + where) * INPUT_STEP
+        elif (serial := self.own(where).strip("<#>")).lstrip("-").isdigit():
+            key = int(serial) - int(serial) % INPUT_STEP or int(serial)
+        else:
+            key = self._ticket * INPUT_STEP
+        return key, self.lines.get(key)
 
     def own(self, text: str) -> str:
         def name(found: re.Match[str]) -> str:
@@ -84,6 +97,8 @@ class Named:
         self._written: set[int] = set()  # Their ids, if they now stand for a version.
         #: By id, the holder of each lazy attribute that calls may have filled.
         self.lazy: dict[int, dict[str, str]] = {}
+        self.lineage, self._last_written = Lineage(), list[Line]()
+        self._synced: dict[int, Line] = {}  # By id, of those that have come out of a version.
         self._tickets: deque[int] = deque()
         self.last_call: dict[int, int] = {}  #: Tickets, by the id of each that is alive.
 
@@ -99,23 +114,42 @@ class Named:
             )
             first_found = itertools.islice(found, None if has_properties else _MOST_IN_A_CALL)
             serials = {n: self._serial(each, ticket) for n, each in first_found}
-            written = (encoder.objects[n] for n in serials if n < encoder.written_objects)
+            written = [encoder.objects[n] for n in serials if n < encoder.written_objects]
             self._written.update(map(id, written))
+            self._last_written = [*map(self.line_of, written)]
         elif not (encoder.inputs and (hooks.has_sent_properties or caches.are_reached())):
             return
         self._calls[ticket] = Names(ticket, serials, encoder.inputs)
+        for number, serial in serials.items() if self._synced else ():
+            if line := self._synced.get(id(encoder.objects[number])):
+                self._calls[ticket].lines[serial - serial % INPUT_STEP] = line
         self._tickets.append(ticket)
         first = self._first_unfinished()
         while self._tickets[0] < min(first, ticket):
             del self._calls[self._tickets.popleft()]
 
+    def note_lines(self, ticket: int, first: int, writes: Sequence[Any]) -> None:
+        names, objects = self.names_in(ticket), self._last_written
+        self._last_written = []
+        self.lineage.note_call(first, writes, objects)
+        for version in (*names.inputs, *range(first, first + len(writes))):
+            names.lines[version * INPUT_STEP] = self.lineage.of(version)
+        if written := [*map(self.lineage.of, range(first, first + len(writes)))]:
+            names.lines[ticket * INPUT_STEP] = tuple(itertools.chain(*written))
+
+    def line_of(self, instance: object) -> Line:
+        return self._synced.get(id(instance)) or (self._living[id(instance)][0],)
+
     def note_sync(self, version: int, tagged: dict[int, Any]) -> None:
-        if self._tickets and version in self._read:
-            own = {t: each for t, each in tagged.items() if properties.can_be_named[type(each)]}
+        if (is_read := self._tickets and version in self._read) or caches.are_reached():
+            counts = properties.can_be_named if is_read else _may_be_a_key
+            own = {t: each for t, each in tagged.items() if counts[type(each)]}
             readers = (t for t in reversed(self._tickets) if version in self._calls[t].inputs)
-            last = next(readers, 0) if own else 0
+            last = next(readers, 0) if own and is_read else 0
             for tag, each in own.items():
                 self._serial(each, last, version * INPUT_STEP + tag)
+                if self._living[id(each)][0] // INPUT_STEP == version:
+                    self._synced[id(each)] = self.lineage.of(version)
 
     def names_in(self, ticket: int) -> Names:
         return self._calls.get(ticket) or Names(ticket, {})
@@ -153,3 +187,4 @@ class Named:
         self._written.discard(key)
         watched.discard(key)
         self.lazy.pop(key, None)
+        self._synced.pop(key, None)
