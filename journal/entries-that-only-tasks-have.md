@@ -38,6 +38,20 @@ inside a `put` was already right, since `put` copies. Tests of the same kinds fo
 
 Compiled code that takes an object's dict by `PyObject_GenericGetDict`, and `gc.get_referents`, pass no hook. A function's data is found by
 the names in its code, as a task's globals are. Whether a task depends on a lazy attribute is found by trials, as for any residue.
+A handle that is made anew loses any state that is private: see `remade_handle_loses_private_state`.
 
 ## What it costs
 
+200 tasks of 50 ms on 4 slots, as a share of ideal speed: 0.3.2 and then this, three times in turn. The machine was busy, most of all in the
+first turn, and the new figures include all other changes since 0.3.2.
+
+| Tasks | 0.3.2 | Now |
+| --- | --- | --- |
+| Plain | 91, 92, 97 | 91, 95, 96 |
+| Fill a property | 83, 86, 94 | 84, 92, 91 |
+| 20 chains, whose readers fill a property | 83, 89, 95 | 80, 87, 87 |
+| Fill a lazy array and dict | 82, 89, 96 | 73, 86, 86 |
+| Open a lazy connection | 79, 90, 96 | 56, 82, 81 |
+| Make 100 cache entries each | 74, 89, 96 | 53, 81, 80 |
+
+10,000 fills in the script, of a cache that tasks have reached, took 1.6, 0.8 and 0.6 s. On 0.3.2 they took under 0.05 s.

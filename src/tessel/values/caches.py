@@ -421,10 +421,10 @@ def tell_fills(cache: Any, before: Any) -> None:
             hooks.tell("used", catalog.keys.get(id(cache), ""), found.names)
 
 
-def tell_owners(reached: list[Any], outputs: list[list[Any]]) -> None:
+def tell_owners(reached: list[Any], outputs: list[list[Any]]) -> Iterator[int]:
     for cache in reached:
         if type(copy := _known.get(id(cache))) is Copy:
-            copy.tally.tell_owners(catalog.keys.get(id(cache), ""), outputs)
+            yield from copy.tally.tell_owners(catalog.keys.get(id(cache), ""), outputs)
 
 
 def are_reached() -> bool:

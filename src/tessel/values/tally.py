@@ -69,10 +69,10 @@ class Tally:
             result, digest = None, made.digest_of_sources(self._function, owner)
         fills.append(_Fill(key, result, digest, not has_printed))
 
-    def tell_owners(self, cache: str, outputs: list[list[Any]] | None) -> None:
+    def tell_owners(self, cache: str, outputs: list[list[Any]] | None) -> set[int]:
         """An object keeps its entries line by line, though here a task's output is a new copy.
 
-        With no `outputs` yet, any object may be a written one.
+        Return the positions of the outputs that hold any. With none yet, all may be written ones.
         """
         owners, self._owners = self._owners, {}
         has_unnamed = hooks.in_worker and not all(name for _, name, _ in owners.values())
@@ -86,6 +86,7 @@ class Tally:
                 source = made.digest_of_sources(self._function, owner)
                 found = [(e.key, e.digest, e.is_repeatable and _is_as_made(e)) for e in fills]
                 hooks.tell("owned", cache, where if hooks.in_worker else owner, source, found)
+        return {places[key] for key in owners.keys() & places.keys()}
 
     def tell(self) -> None:
         found, self._found, self._count = self._found, {}, 0

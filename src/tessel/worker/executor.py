@@ -438,7 +438,7 @@ class Executor:
         self, call: Call, program: Program, groups: list[list[Any]], matching: Matching | None
     ) -> None:
         if program.caches:
-            caches.tell_owners(program.caches, groups)
+            self._mark_owners(call, program, groups)
         # Outputs that share with each other must come apart, as they would if they were stored.
         apart = matching is not None and matching.is_apart
         if groups and program.results and type(groups[0][0]) is recorder.Handle:
@@ -455,6 +455,11 @@ class Executor:
                 what = "the result" if index < program.results else "a written argument"
                 raise error.within(f"in task {program.name}, {what}") from None
             self._stored = index + 1
+
+    def _mark_owners(self, call: Call, program: Program, groups: list[list[Any]]) -> None:
+        """An output that holds a cache's key shares that, so a sync has to name its objects."""
+        holders = caches.tell_owners(program.caches, groups)
+        self._versions.marked.update(call.ticket + 1 + index for index in holders)
 
     def _store_one(self, version: int, group: list[Any], *, shared: bool) -> None:
         needs_tree = shared or (literals.is_pickling and literals.is_lent(group[0], self._literals))
@@ -519,7 +524,7 @@ class Executor:
 
     def _store_partial(self, call: Call, program: Program, arguments: Arguments) -> None:
         matching, first = None, call.ticket + 1
-        caches.tell_owners(program.caches, [[]] * program.results + arguments.writes)
+        self._mark_owners(call, program, [[]] * program.results + arguments.writes)
         if self._is_followed:
             with contextlib.suppress(CannotTravel):  # Then the output is not stored either.
                 matching = self._review(call, program, arguments, [[None]] * program.results)

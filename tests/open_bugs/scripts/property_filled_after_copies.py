@@ -20,7 +20,7 @@ class Grid:
 
 @task
 def run(grid, member):
-    time.sleep(member)
+    time.sleep(2)
     return member and grid.weight
 
 
