@@ -126,10 +126,14 @@ class Ranged:
 
     def __init__(self, sink: int, copy: str) -> None:
         self.descriptor, self._copy = sink, copy
+        # This comes first: it can make standard output's spool give way to the real one.
+        self._held = open(os.open(f"/proc/self/fd/{sink}", os.O_PATH), "rb", buffering=0)  # noqa: SIM115
         self.status = os.fstat(sink)
+        if not stat.S_ISREG(self.status.st_mode):
+            self._held.close()
+            raise OSError("it is no longer a regular file")
         is_appending = fcntl.fcntl(sink, fcntl.F_GETFL) & os.O_APPEND
         self._is_at_end = is_appending or os.lseek(sink, 0, os.SEEK_CUR) == self.status.st_size
-        self._held = open(os.open(f"/proc/self/fd/{sink}", os.O_PATH), "rb", buffering=0)  # noqa: SIM115
 
     def finish(self, *, has_left_processes: bool) -> bool:
         with self._held, open(self._copy, "wb") as copy:
