@@ -45,4 +45,7 @@ A suspect write of an attempt that does not retire is let off only if the last a
 
 **Worse.** A stale call is refused if it asks a listening server to write a file, or if tqdm's monitor wakes while Zarr writes for it.
 
+**Its globals.** A worker has only those of its latest task, so such a thread met a `NameError`, which it may catch. Keeping them would give stale values, and tracing its threads is slow.
+So each global that goes leaves a key with its hash in `builtins`, which hears the failed look-up and stops the job. Python then looks built-ins up more slowly, in workers that have such threads.
+
 **What is left.** A helper dies with its worker, as at the job's end, so what it would have written later never happens. A program that is let off gets a notice for that.

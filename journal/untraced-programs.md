@@ -45,9 +45,6 @@ This was called a limit, since its twin, which opens only its argument, looks th
 An event names no process, so the call runs again, while the script leaves that path alone. It is refused at the fifth such attempt.
 The watch costs two forks, and up to 20 ms at the task's end.
 
-It hears nothing of a name that is missing, or of a `stat`: `container_misses_pending_name` is still a wrong answer.
+It hears nothing of a name that is missing, or of a `stat`: `container_misses_pending_name` is [still a wrong answer](limits/unfollowed-readers.md).
 So is a server on another machine that a task asks, over any socket, to read a path: paramiko's upload and its remote command are the same encrypted bytes.
 Each line that runs an unfollowed program gets a notice.
-
-That script has a correct twin, which opens `words[1]`. In three runs each they printed 1 and 0, and line by line both print 0. No event tells them apart, so a rule that waits for the disk, or refuses,
-takes the usual recipe too. It is still no proven limit, since the wrong result depends on when the disk changes.

@@ -422,6 +422,43 @@ def test_a_helper_that_is_woken_from_outside_loses_no_write(tmp_path, deed, own,
     assert outcome.status and "saver running, which wrote notes" in outcome.stderr, str(outcome)
 
 
+@pytest.mark.parametrize("use", ["SCALE", "max", "settings.DEPTH"])
+def test_a_helper_cannot_go_on_without_a_global(tmp_path, use):
+    write_files(tmp_path / "work", {"settings.py": "DEPTH = WIDTH = 3"})
+    body = f"""
+        import threading, settings
+        SCALE = max = 2
+
+        def serve(asked):
+            asked.wait()
+            try:
+                print({use})
+            except Exception:
+                pass
+
+        @task(timeout=60)  # It gets a unit of its own, and each worker gets one.
+        def start(marks):
+            threading.Thread(target=serve, args=[threading.Event()], name="it", daemon=True).start()
+            os.mkdir(f"{{marks}}/{{os.getpid()}}")
+            while len(os.listdir(marks)) < 2:
+                time.sleep(0.01)
+
+        @task
+        def member():
+            for each in threading.enumerate():
+                if each.name == "it":
+                    each._args[0].set(), each.join()
+            return settings.WIDTH
+
+        os.mkdir(tessel.untracked("marks"))
+        tessel.sync([start("marks"), start("marks")])
+        member()
+    """
+    with running_cluster(tmp_path / "cluster", nodes=2, slots=1) as cluster:
+        outcome = run(cluster.runner, tmp_path / "work", body)
+    assert outcome.status and f"the global `{use.split('.')[-1]}`" in outcome.stderr, str(outcome)
+
+
 def test_a_call_that_asks_a_pool_or_a_loop_to_write_can_run_again(tmp_path):
     write_files(tmp_path / "work", {"site-packages/service.py": LOOP})
     body = """

@@ -41,7 +41,7 @@ class Late(IntEnum):
     DURING = 1  #: One has changed the path during the call, perhaps unasked. Any data were added.
     SIGNAL = 2  #: The running call has made the file, and is polling.
     LOST = 3  #: A helper has written it, and no call can take that.
-    UNBOUND = 4  #: A helper has died for want of a global, which is named in place of a path.
+    UNBOUND = 4  #: A helper has missed a global, which is named in place of a path.
 
 
 class LateWrite(Message):

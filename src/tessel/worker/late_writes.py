@@ -13,11 +13,12 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from stat import S_ISREG
+from typing import Any
 
 from tessel.protocol.files import Late, LateWrite
 from tessel.trees.sights import SMALL_FILE_BYTES
 from tessel.values.uses import Deed, Uses
-from tessel.worker import waking
+from tessel.worker import unbound, waking
 from tessel.worker.files.footprint import How
 from tessel.worker.files.open_files import Log
 from tessel.worker.files.table import BY_CALL, BY_HELPER, DECLARED, REMOVED, WRITTEN, Entry
@@ -67,6 +68,17 @@ class LateWrites:
         """The script has a thread, which may be waiting for a running task's file."""
         self._start(view)
         self._offers = True
+
+    @property
+    def has_threads(self) -> bool:
+        return (
+            any(each.native_id in self._helpers for each in threading.enumerate())
+            if self._helpers
+            else False
+        )
+
+    def before_unbinding(self, names: dict[str, Any], name: str) -> None:
+        unbound.watch(names, name, partial(self._tell, Late.UNBOUND))
 
     def begin_call(self, ticket: int) -> None:
         if self._view and self._helpers:
@@ -130,15 +142,7 @@ class LateWrites:
     def _start(self, view: View) -> None:
         if self._view is None:
             self._view = view
-            threading.excepthook = partial(self._on_exception, threading.excepthook)
             threading.Thread(target=self._run, args=[view], name="tessel", daemon=True).start()
-
-    def _on_exception(self, usual: Callable[..., object], end: threading.ExceptHookArgs) -> None:
-        """A worker has only the globals that its latest task uses."""
-        is_helper = end.thread is not None and end.thread.native_id in self._helpers
-        if is_helper and isinstance(end.exc_value, NameError) and end.exc_value.name:
-            self._tell(Late.UNBOUND, end.exc_value.name)
-        usual(end)
 
     def _run(self, view: View) -> None:
         with view.table:

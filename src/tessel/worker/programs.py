@@ -21,6 +21,7 @@ from tessel.values.imports import Finder
 from tessel.values.kinds import load_code
 from tessel.values.modules import add_library_folders
 from tessel.values.snapshot import changed_read
+from tessel.worker.late_writes import LATE_WRITES
 
 _SIGNS_OF_PROPERTIES = b"cached_property", b"__getstate__", b"__reduce"
 #: For each of the user's `lru_cache` functions, what its globals were while it was filled.
@@ -91,6 +92,9 @@ class Program:
         self.ready = False
 
     def unbind(self) -> None:
+        for owner, name, *_ in (*self._static, *self.dynamic) if LATE_WRITES.has_threads else ():
+            if type(owner) is Namespace and name in owner.names:
+                LATE_WRITES.before_unbinding(owner.names, name)
         for names, name, _ in self._globals:
             names.pop(name, None)
         self.unbind_dynamic()
