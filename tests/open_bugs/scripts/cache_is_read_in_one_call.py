@@ -1,6 +1,6 @@
 #: Proven limits
-#: A call reads what an earlier one left in a cached object, though no trial did.
-#: `--check` finds it. Set everything up in each call.
+#: A call reads what an earlier one left in a cached object, or in an attribute that `__getstate__` leaves out,
+#: though no trial did. `--check` finds it. Set everything up in each call.
 #: Shows: another stdout: exit status 0
 """A cached object gives its last call's argument to only one call, which has no trial."""
 
