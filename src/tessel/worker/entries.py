@@ -38,6 +38,7 @@ from tessel.worker.lazy import Lazy
 _MOST_WATCHED_FILLS = 256  # In one call. Later ones are taken to have no effect.
 #: A property's value goes in every ticket if it is tiny, or else in one while the worker has room.
 _TINY_BYTES, _SMALL_BYTES, _ROOM_BYTES = 128, 2**16, 2**20
+_EMPTY = object()
 _Objects = Callable[[], Iterable[tuple[int, Iterable[tuple[int, Any]]]]]
 _Handlers = set[tuple[logging.Logger, logging.Handler]]
 
@@ -55,6 +56,8 @@ class Entries:
         self._standing: list[Variable] = []  # Those that it is told earlier calls have filled.
         self.opened: dict[Variable, bool] = {}  #: See `Left` for these two.
         self.emptied: dict[Variable, Made | None] = {}
+        # By object and attribute: each read object with a property that was empty, and its value.
+        self._values: dict[tuple[int, str], tuple[Any, Any]] = {}
         self._sent: set[int] = set()  # Digests of those whose values a ticket has had.
         self._room = _ROOM_BYTES
         self._properties: list[Entry] = []  # Of those objects.
@@ -131,6 +134,12 @@ class Entries:
                 self._note_deleted(variable)
         self._objects = read
         watched.update(key for key, (_, each) in read.items() if holders_of[type(each)])
+        self._values = {
+            (key, attribute): (read[key][1], _EMPTY)
+            for key in watched
+            for attribute in holders_of[type(read[key][1])].values()
+            if attribute not in dict_of(read[key][1])
+        }
 
     def _opened_by(self, owner: object, frame: FrameType) -> None:
         if not str(frame.f_globals.get("__name__")).startswith("tessel."):
@@ -159,6 +168,13 @@ class Entries:
     def after_task(self) -> tuple[set[str], State]:
         """Return the holders that the task has used, and their state."""
         watched.clear()
+        values, self._values = self._values, {}
+        for (_, attribute), (owner, value) in values.items():
+            if dict_of(owner).get(attribute, value) is not value:
+                errors.misuse(
+                    f"the task assigned to {type(owner).__name__}.{attribute}, of an object that it"
+                    " may only read. Declare that ReadWrite, or change a copy"
+                )
         filled, self._filled = self._filled, {}
         for name, owner in filled.items():
             if holders_of[type(owner)][name.holder] not in vars(owner):
@@ -249,11 +265,14 @@ class Entries:
             return vars(owner)[attribute]
 
         try:
-            return self._make(variable, compute_and_note, owner)
+            value = self._make(variable, compute_and_note, owner)
         except BaseException:  # Line by line, it runs only if the property is empty.
             if variable not in self.emptied:
                 self.opened.setdefault(variable, False)
             raise
+        if (id(owner), attribute) in self._values:
+            self._values[id(owner), attribute] = owner, value
+        return value
 
     def _piece(self, value: Any, digest: int) -> Piece | None:
         if (size := sum(map(len, encoded := codec.encode([value])))) > _TINY_BYTES:
