@@ -62,6 +62,8 @@ Microseconds of the script's thread for each of 30,000 calls, old and new in tur
 | Inside `with open(...)` | 9.8, 15.9, 14.1 | 27.5, 31.2, 28.2 |
 | With a row written for each | 13.9, 17.3, 17.3 | 30.0, 38.9, 28.7 |
 
+A `with` of the script's took 0.20, 0.15 and 0.14 µs with no hook, and 0.59, 0.56 and 0.70 with it, in turn on a busy machine.
+
 ## Wrong guess
 
 That doubled text was all that Ctrl-C could do to a write. Raising at each of a flush's points showed worse at the 105th: a signal

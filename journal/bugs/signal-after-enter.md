@@ -12,3 +12,4 @@ instruction. With a timer whose handler raises, the first of 5,000 signals left 
 
 The wrong guess was that those two were all. With 3,000 signals during a script's file operations, two of three runs on 3.14 hung on a plain
 `threading.Lock`, and the third had kept an `RLock`. So on 3.14 the script's process gives both classes such an `__enter__`.
+Two of three then still kept a `Condition`'s lock, since that leaves it in Python code. `system/conditions.py` does not.

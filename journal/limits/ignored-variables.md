@@ -15,6 +15,9 @@ its old answer. A first proof that this was a limit failed a model-run review: `
 "May have read" is any look-up in the task or by a program's `getenv`, or the name as a word in a program's arguments, its input, or any text that it opens.
 A text too large to search counts as having every name. The search only chooses what runs again. It serves the script's own programs too.
 
+On a busy machine, a program that only opens 10 MB took 4, 10 and 5 ms if that was binary and so not searched, and 52, 41 and 42 ms if it was text.
+At first a program searched its inherited input too, which the script took for a read.
+
 ## What is left
 
 `test_a_resume_names_what_it_cannot_know` runs these four as `model.sh`, and resumes each with another `JOB_NAME` and `JOB_ID`.

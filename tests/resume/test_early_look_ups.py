@@ -1,5 +1,7 @@
 """A resume undoes the changes of functions that were looked up before `import tessel`."""
 
+import subprocess
+
 import pytest
 
 from tests.support.scripts import PYTHON, SCRIPT, write_files
@@ -34,3 +36,35 @@ def test_a_row_is_added_once(name, tmp_path):
     (tmp_path / "stop").unlink()
     outcome = PYTHON.run(work)
     assert (outcome.status, (work / "rows").read_text()) == (0, "x"), str(outcome)
+
+
+MODEL = """
+#include <dlfcn.h>
+#include <stdlib.h>
+static int (*own[2])(long, long, long), (**kept)(long, long, long);
+void begin(int on_heap) {
+    kept = on_heap ? malloc(sizeof own) : own;
+    kept[0] = dlsym(0, "open"), kept[1] = dlsym(0, "write");
+}
+void add(int flags) { kept[1](kept[0]((long)"rows", flags, 0), (long)"x", 1); }
+"""
+USE = """
+import ctypes, os
+(model := ctypes.CDLL("../model.so")).begin({on_heap})
+import tessel
+model.add(os.O_WRONLY | os.O_APPEND)
+tessel.sync(tessel.task(lambda: 0)())
+assert not os.path.exists("../stop")
+"""
+
+
+@pytest.mark.parametrize("on_heap", [False, True])
+def test_a_librarys_own_look_up_is_redirected_or_the_resume_asks(on_heap, tmp_path):
+    files = {SCRIPT: USE.format(on_heap=on_heap), "rows": "", "../stop": "", "../model.c": MODEL}
+    write_files(work := tmp_path / "work", files)
+    subprocess.check_call("cc -shared -fPIC model.c -ldl -o model.so", shell=True, cwd=tmp_path)
+    assert "AssertionError" in PYTHON.run(work).stderr
+    (tmp_path / "stop").unlink()
+    outcome = PYTHON.run(work)
+    assert (bool(outcome.status), (work / "rows").read_text()) == (on_heap, "x"), str(outcome)
+    assert ("loaded model.so" in outcome.stderr) == on_heap

@@ -28,6 +28,7 @@ static struct {
     uintptr_t old, own;
 } moves[4 * MAX_HOOKS];
 static int move_count;
+static uintptr_t lowest_move = -1, highest_move;
 
 static int by_name(const void *one, const void *other) {
     return strcmp(((Hook *)one)->name, ((Hook *)other)->name);
@@ -78,7 +79,9 @@ static int redirect_symbols(struct dl_phdr_info *info, size_t size, void *contex
         const Hook *hook =
             is_defined_function(symbol) ? find_hook(libc.names + symbol->st_name) : NULL;
         if (hook && move_count < 4 * MAX_HOOKS) {
-            moves[move_count].old = info->dlpi_addr + symbol->st_value;
+            uintptr_t old = moves[move_count].old = info->dlpi_addr + symbol->st_value;
+            lowest_move = old < lowest_move ? old : lowest_move;
+            highest_move = old > highest_move ? old : highest_move;
             moves[move_count++].own = hook->own;
         }
         if (hook)
@@ -104,10 +107,27 @@ static long redirect_relocations(const Library *library, int table, int bytes) {
     return error;
 }
 
-/* A library that stands before libc, such as a profiler, has looked libc's function up and kept it.
- */
-static long redirect_kept_pointers(const Library *library, const Hook *hook) {
+static uintptr_t moved(uintptr_t address) {
+    for (int at = 0; at < move_count && address >= lowest_move && address <= highest_move; at++)
+        if (address == moves[at].old)
+            return moves[at].own;
+    return address;
+}
+
+static bool looks_symbols_up(const Library *library) {
+    for (size_t at = 0, count = count_symbols(library); at < count; at++) {
+        const ElfW(Sym) *symbol = &library->symbols[at];
+        const char *name = library->names + symbol->st_name;
+        if (symbol->st_shndx == SHN_UNDEF && (!strcmp(name, "dlsym") || !strcmp(name, "dlvsym")))
+            return true;
+    }
+    return false;
+}
+
+/* Such a library, as a profiler that stands before libc, may have kept what it has found. */
+static long redirect_kept_pointers(const Library *library) {
     const struct dl_phdr_info *info = library->info;
+    uintptr_t old, now;
     long error = 0;
     for (const ElfW(Phdr) *each = info->dlpi_phdr; each < info->dlpi_phdr + info->dlpi_phnum;
          each++) {
@@ -115,8 +135,8 @@ static long redirect_kept_pointers(const Library *library, const Hook *hook) {
         for (; each->p_type == PT_LOAD && each->p_flags & PF_W &&
                (uintptr_t)(slot + 1) <= start + each->p_memsz;
              slot++)
-            if (*slot == hook->original && !error)
-                error = store(library, slot, hook->own);
+            if (!error && (old = *slot, now = moved(old), now != old))
+                error = store(library, slot, now);
     }
     return error;
 }
@@ -127,10 +147,10 @@ static int redirect_pointers(struct dl_phdr_info *info, size_t size, void *conte
         return 0;
     long error = redirect_relocations(&library, DT_JMPREL, DT_PLTRELSZ);
     error = error ? error : redirect_relocations(&library, DT_RELA, DT_RELASZ);
-    for (const Hook *hook = hooks; hook < hooks + hook_count && !error; hook++)
-        if (hook->first && segment_at(info, PT_LOAD, hook->first))
-            error = redirect_kept_pointers(&library, hook);
-    return error;
+    bool may_keep = looks_symbols_up(&library);
+    for (const Hook *hook = hooks; hook < hooks + hook_count && !may_keep; hook++)
+        may_keep = hook->first && segment_at(info, PT_LOAD, hook->first);
+    return error || !may_keep ? error : redirect_kept_pointers(&library);
 }
 
 static int is_in_front_at(struct dl_phdr_info *info, size_t size, void *address) {
@@ -177,9 +197,8 @@ int redirect_libc(void) {
 
 /* See `looked_up.py`. */
 void tessel_redirect_pointer(uintptr_t *slot) {
-    for (int at = 0; at < move_count; at++)
-        if (*slot == moves[at].old)
-            *slot = moves[at].own;
+    if (moved(*slot) != *slot)
+        *slot = moved(*slot);
 }
 
 /* `library` is for programs to preload. Returns 0 or an error's number. */

@@ -19,7 +19,7 @@ def redirect() -> None:
     for item in _everything() if cdata else gc.get_objects():
         if type(item) is cdata:
             loaded().tessel_redirect_pointer(ctypes.c_void_p(id(item) + _IN_CDATA))
-        elif issubclass(type(item), (_FUNCTION, ctypes.c_void_p)):
+        elif issubclass(type(item), (_FUNCTION, ctypes.c_void_p)) and item._b_needsfree_:
             loaded().tessel_redirect_pointer(ctypes.byref(item))
 
 

@@ -16,6 +16,7 @@ from tessel.undo import (
     machines,
     members,
     neighbours,
+    outside,
     resuming,
     stores,
     survivors,
@@ -73,6 +74,7 @@ def begin(
             raise
     if with_open_files:
         observer.adopt()
+        outside.note_early_libraries(logged)
     return run
 
 

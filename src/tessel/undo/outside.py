@@ -1,12 +1,15 @@
 """What a run did where the observer could not see: on servers, and by unobserved writers."""
 
 import os
+import re
 import stat
 import tempfile
 from bisect import bisect
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 from tessel.intercept import observer
+from tessel.intercept.preload import LIBRARY
 from tessel.undo import files, leftovers, looks, rows, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import EXEMPT, LoggedRun
@@ -15,6 +18,7 @@ from tessel.undo.seals import Seal
 
 #: These only widen the search to after the run's end, and so can only make a resume ask more.
 _LAUNCHERS = frozenset(("srun", "sbatch", "salloc", "ssh", "qsub", "bsub"))
+_EARLY = "early-libraries"
 _CHOICES = (
     "To undo the rest and run the script again, add --undo. To go on from the files as they are, as"
     " Python would, add --keep"
@@ -29,7 +33,7 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
             f"the last run's machine was lost, so all changes of {named(own)} until then count as"
             " that run's, and are undone"
         )
-    unseen, remote, libraries = _unseen(records), _remote(records), _libraries(records)
+    unseen, remote, libraries = _unseen(records), _remote(records), _libraries(run, records)
     if writers := unseen + [each.other for each in remote if each.a] + libraries:
         verb = "loaded" if writers[0] in libraries else "started"
         started = f"the stopped run {verb} {os.path.basename(writers[0])}"
@@ -54,9 +58,22 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
     )
 
 
+def note_early_libraries(run: LoggedRun) -> None:
+    """One of the user's that has `dlsym` may keep libc's functions where nothing redirects them."""
+    with observer.paused(), open("/proc/self/maps", errors="surrogateescape") as maps:
+        rows = (line.rstrip("\n").split(maxsplit=5) for line in maps)
+        code = {row[-1] for row in rows if "x" in row[1] and row[-1].startswith("/")}
+        spared = {*run.noted(EXEMPT), os.path.dirname(os.path.realpath(LIBRARY))}
+        for path in code:
+            is_users = not files.is_within(path, spared) and files.is_file(path)
+            if is_users and re.search(rb"\0dlv?sym\0", Path(path).read_bytes()):
+                run.note(_EARLY, path)
+
+
 def has_effects(run: LoggedRun) -> bool:
     """Whether a run may have done anything that an undo does not reach."""
-    return bool(_unseen(records := run.records()) or _remote(records) or _libraries(records))
+    records = run.records()
+    return bool(_unseen(records) or _remote(records) or _libraries(run, records))
 
 
 def doubled_rows(run: LoggedRun) -> list[str]:
@@ -78,9 +95,9 @@ def _unseen(records: Sequence[Record]) -> list[str]:
     return launchers + [each.path for each in records if each.kind == Kind.UNSEEN]
 
 
-def _libraries(records: Sequence[Record]) -> list[str]:
+def _libraries(run: LoggedRun, records: Sequence[Record]) -> list[str]:
     loaded = (each.path for each in records if each.kind == Kind.LIBRARY)
-    return list(filter(observer.makes_own_calls, loaded))
+    return [*filter(observer.makes_own_calls, loaded), *run.noted(_EARLY)]
 
 
 def _remote(records: Sequence[Record]) -> list[Record]:
