@@ -45,9 +45,7 @@ The first took 2.7 to 4.0 while each view's overlaps were found twice. It is qua
 
 ## Not solved
 
-**A task that gets two copies** can still tell them apart. To wait or refuse whenever there are two would hit `model = build(params); step(model, params)`, and any
-task that gathers results which each keep the parameters. That is no proven limit. A worker could decode the two as one, if it were told which they are, but that
-is known only from the producer's report, which the script reads after the call has been sent.
+**A task that gets two copies** was left to [a later change](copies-in-a-task.md).
 
 **Equal immutable values** have no pair either: a worker can see that its result is its argument. They are not followed because each string and float of each call
 would need a number. For a NaN that changes answers, since containers compare by identity first: `[x].count(x)` is 0 in a task that was given both.

@@ -114,7 +114,7 @@ in use, since the pending write may have changed it. That stopped 1 of 4,000 har
 
 A task that gets both copies cannot be given one object, since only a later report says that they are
 one, and waiting for it would make `model = build(params); step(model, params)` serial. Refusing would
-stop that same script. So only code that visibly tests identity is refused; see `script/sharing/twins.py`.
+stop that same script. So only code that visibly tests identity was refused, until [workers joined them](copies-in-a-task.md).
 Nothing sees a change that is undone inside one task, or between two calls if the script has two copies.
 
 The same question arises for two written objects that share an inner one. Merging them into one

@@ -22,7 +22,6 @@ from tessel.objects.containers import Search
 from tessel.objects.layout import assign
 from tessel.objects.renaming.plan import is_fixed, unwrap
 from tessel.objects.renaming.trap import is_plain_index
-from tessel.objects.sharing import twins
 from tessel.paths.undeclared.hints import seems_to_write
 from tessel.paths.undeclared.open_files import OpenFiles
 from tessel.script.ambient.homebound import _NO_LIBRARY, Homebound
@@ -32,6 +31,7 @@ from tessel.script.printing.output import Output
 from tessel.script.start.hosted import ipython
 from tessel.script.submit import Form, Submit
 from tessel.script.tasks import Task
+from tessel.usercode.compared import compared_parameters
 from tessel.usercode.declared.reads import may_raise
 from tessel.usercode.declared.widening import Widening
 from tessel.usercode.gating import loader, sources
@@ -81,7 +81,7 @@ class Prepared:
         if code is not None and self.results == 1 and not hasattr(task.function, "__wrapped__"):
             self.returned = sources.returned_parameter(code, in_place=False)
             self.returned_array = sources.returned_parameter(code, in_place=True)
-        self.compared = twins.compared_parameters(code) if code else []
+        self.compared = compared_parameters(code) if code else []
         self.forms: dict[object, Form] = {}
         self.lines: dict[tuple[int, object], Line] = {}  #: By place and shape.
 
@@ -108,7 +108,6 @@ class Line:
         "site",
         "submit",
         "sums",
-        "tells_twins",
         "widening",
         "wider",
     )
@@ -155,11 +154,9 @@ class Line:
         #: Whether it returns what it only reads, unless it raises.
         self.is_check = bool(self.returned is not None and is_read and code and may_raise(code))
         self.path = returned_path(site.function, shape) if self.results == 1 else None
-        self.tells_twins = code is not None and twins.tests_identity(code)
         self.compared = [places[name] for name in prepared.compared if name in places]
         self.gives_suspects = may_return_one_that_takes_over(site.function)
-        is_watched = self.compared or self.tells_twins or self.gives_suspects
-        self.is_usual = self.results == 1 and self.returned is None and not is_watched
+        self.is_usual = self.results == 1 and self.returned is None and not self.gives_suspects
 
 
 def _values_of(line: Line, names: set[str], args: Any, kwargs: Any) -> dict[str, Any]:
@@ -396,10 +393,6 @@ class Caller:
         self, line: Line, ticket: int, args: Any, kwargs: Any, caller: FrameType
     ) -> tuple[Any, bool]:
         """Return the result of a call that needs more than one new future, and whether to wait."""
-        for given in _compared(line, args, kwargs) if line.compared else ():
-            self._waiter.aliases.note_compared(unwrap(given), line.site.number)
-        if line.tells_twins:
-            self._waiter.aliases.note_teller()
         if line.gives_suspects:
             self._suspects.update(range(ticket + 1, ticket + 1 + line.results))
         if line.results > 1:
@@ -451,7 +444,11 @@ class Caller:
 
     def _verdict(self, check: Form, site: Site, *args: object) -> Future:
         """Return a future that holds nothing, and fails if the check or one of its inputs does."""
-        ticket, _, _ = self._way(check, site)(args, {})
+        self._waiter.aliases.is_checking = True
+        try:
+            ticket, _, _ = self._way(check, site)(args, {})
+        finally:
+            self._waiter.aliases.is_checking = False
         self._helpers += 1
         self._waiter.submitter.verdicts.add(ticket + 1)
         return make_future(ticket + 1)

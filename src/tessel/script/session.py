@@ -408,7 +408,8 @@ class Session(engine.Engine):
                 if content.files:
                     notes.append((report.ticket, content.files))
         if self._waiter is not None:
-            self._waiter.aliases.take_reports(settled, reviews)
+            unfinished = [report.ticket for report in reports if report.failed]
+            self._waiter.aliases.take_reports(settled, reviews, unfinished)
         self._files.progress(settled, notes, failed)
         if not self._files.is_refused:  # Or else later tasks may have read the wrong bytes.
             self._output.progress(settled, printed, failed)

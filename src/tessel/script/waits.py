@@ -67,6 +67,7 @@ class Waiter:
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
         hooks.version_mates = self._version_mates
         self.aliases = Aliases(link, sites, self.objects, output, lock)
+        files.retirer.aliases = self.aliases
         files.retirer.defaults = self.aliases.defaults
         files.retirer.judge = judge = Judge(
             link,
@@ -262,9 +263,6 @@ class Waiter:
         batch = list(filter(get_version, futures))
         if versions := list(map(get_version, batch)):
             values = self._fetch(versions, failed)
-            if self.aliases.tellers:
-                given = (v for v, x in zip(versions, values, strict=True) if type(x) is not Report)
-                self.aliases.before_sync(max(given, default=0))
             with self._lock:
                 if len(batch) < _MANY or not self._settle_constants(batch, versions, values):
                     self._settle(batch, versions, values, failed)

@@ -21,7 +21,7 @@ from tessel.client.future import Future
 from tessel.cpython import native
 from tessel.usercode.gating import sources
 from tessel.usercode.gating.syntax import statements, walk
-from tessel.values import arrays
+from tessel.values import arrays, builtin
 from tessel.values.errors import TaskMisuse
 from tessel.values.nodes import ATOMS
 from tessel.values.recorder import may_take_over
@@ -165,6 +165,12 @@ def _is_statement(code: CodeType, file: str, offset: int, task: str) -> bool:
         if isinstance(node, ast.Expr) and isinstance(call := node.value, ast.Call)
         if [call.end_lineno, call.end_col_offset] == end[::2]
     )
+
+
+def is_built_in(function: Any) -> bool:
+    """Say whether a task is one of Tessel's to which it is all one if two objects are copies."""
+    home = getattr(function, "__module__", None)  # A worker may have only a copy of the function.
+    return function is None or home in {__name__, *(each.__module__ for each in builtin.PURE)}
 
 
 def require_kept(result: Any, array: np.ndarray[Any, Any], task: str, parameter: str) -> None:

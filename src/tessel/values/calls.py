@@ -6,6 +6,8 @@ the code or the process has changed since the last call. Any other is a list:
     written groups, dynamic places, function, positional arguments, keyword arguments,
     array table, blocks, file description, file inputs, written inputs, process state
 
+A last item, True, follows if any input may hold an object of which the script has synced a copy.
+
 The first five are the nodes of one encoder, so whatever they share stays shared. The call's inputs
 are those of its files, then those that it writes, then those that it reads, then blobs. Whatever is
 large goes into a blob, which is sent only once for as long as its contents recur.
@@ -168,7 +170,7 @@ class PackedTask:
                     return enter(program.kind, site, data, [], 1)
             elif heavy_calls:
                 heavy_calls -= 1
-            elif program.is_static and not catalog.is_tracking:
+            elif program.is_static and not (catalog.is_tracking or hooks.script_has_copies):
                 encoder = Encoder(refer, True)
                 if (
                     (call := encoder.light_call(writes, (), function, args, kwargs, known, files))
@@ -237,6 +239,8 @@ class PackedTask:
             cache.send_for([])
         if program.is_current is never:
             call[_STATE] = program.select(state or program.capture())
+        if hooks.script_has_copies and encoder.positions:
+            call.append(True)
         inputs, checksums = encoder.inputs, _EMPTY
         blobs: list[Blob] = []  # Held until the call is in.
         if encoder.arrays:

@@ -128,20 +128,33 @@ class GroupDecoder(Decoder):
                 self.blocks[index] = memory
 
 
-class _HealingDecoder(GroupDecoder):
+def stood_in(decoder: Decoder, stand_ins: StandIns, node: nodes.Node) -> Any:
+    """Decode a node, and return what takes the place of its object."""
+    number = len(objects := decoder.objects)
+    value = Decoder.value(decoder, node)
+    is_numbered = number < len(objects) and objects[number] is value
+    if is_numbered and number in stand_ins and number not in decoder.targets:
+        value = objects[number] = stand_ins[number](value)
+    return value
+
+
+class HealingDecoder(GroupDecoder):
     __slots__ = ("_stand_ins",)
 
     def __init__(self, data: Buffer, into: Sequence[Any], stand_ins: StandIns) -> None:
         self._stand_ins = stand_ins
         super().__init__(data, into)
+        _replace_whole(self.group, self.objects, into, stand_ins)
 
     def value(self, node: nodes.Node) -> Any:
-        number = len(self.objects)
-        value = super().value(node)
-        is_numbered = number < len(self.objects) and self.objects[number] is value
-        if is_numbered and number in self._stand_ins and number not in self.targets:
-            value = self.objects[number] = self._stand_ins[number](value)
-        return value
+        return stood_in(self, self._stand_ins, node)
+
+
+def _replace_whole(
+    group: list[Any], objects: list[Any], into: Sequence[Any], stand_ins: StandIns | None
+) -> None:
+    if stand_ins and WHOLE in stand_ins and not (into and into[0] is not None):
+        group[0] = objects[0] = stand_ins[WHOLE](group[0])
 
 
 def dumps(tree: Any) -> bytes:
@@ -210,12 +223,10 @@ def load(
     if data[0] in (ATOM_FORM[0], ARRAY_FORM[0]):
         group = decode(data, into)
         objects = [] if data[0] == ATOM_FORM[0] else group[:]
-    else:
-        decoder = _HealingDecoder(data, into, stand_ins) if stand_ins else GroupDecoder(data, into)
-        group, objects = decoder.group, decoder.objects
-    if stand_ins and WHOLE in stand_ins and not (into and into[0] is not None):
-        group[0] = objects[0] = stand_ins[WHOLE](group[0])
-    return group, objects
+        _replace_whole(group, objects, into, stand_ins)
+        return group, objects
+    decoder = HealingDecoder(data, into, stand_ins) if stand_ins else GroupDecoder(data, into)
+    return decoder.group, decoder.objects
 
 
 def index_of(data: Buffer) -> tuple[list[int], dict[int, list[int]]]:

@@ -83,3 +83,5 @@ name_of: Callable[[object], str] = lambda instance: ""  # noqa: E731
 
 #: In a worker, told with 1 that a cache is about to be filled, and with -1 that it has been.
 filling: Callable[[Any, int], None] = lambda cache, change: None  # noqa: E731
+#: Whether a sync has given the script a copy of a part of a version, which does not say so itself.
+script_has_copies = False

@@ -60,6 +60,7 @@ class TaskReport:
         failure: Any = None,
         residue: bytes = b"",
         defaults: bytes = b"",
+        joins: bytes = b"",
     ) -> None:
         self.printed = b"".join(printed) if isinstance(printed, list) else printed
         self.files = files
@@ -70,6 +71,7 @@ class TaskReport:
         self.failure = failure and Failure(*failure)
         self.residue = residue  #: An encoded `values.residue.Left`, if it used any holder.
         self.defaults = defaults  #: Encoded `values.defaults.Use`s, if any.
+        self.joins = joins  #: An encoded `values.joins.Joined`, if it may have got copies.
 
     def dump(self) -> bytes:
         reviews, failure = list(map(tuple, self.reviews)), self.failure and tuple(self.failure)
@@ -78,7 +80,9 @@ class TaskReport:
             step = MOST_MARSHALLED_BYTES
             printed = [self.printed[at : at + step] for at in range(0, len(printed), step)]
         fields = printed, self.files, self.seeded, self.drew, reviews, failure
-        rare = [self.residue, self.defaults] if self.defaults else filter(None, [self.residue])
+        rare = [self.residue, self.defaults, self.joins]
+        while rare and not rare[-1]:
+            rare.pop()
         data = marshal.dumps((_FORMAT, *fields, *rare), MARSHAL_VERSION)
         return data + tags.padding(len(data), 0)
 

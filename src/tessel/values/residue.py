@@ -11,6 +11,8 @@ from typing import NamedTuple
 import msgspec
 from xxhash import xxh3_64_intdigest as hash64
 
+from tessel.values.joins import Joins
+
 #: Where a pointer leads if no other process can have that: to an open file, say.
 NOWHERE = ""
 #: In a variable's name, one of the script's objects: as a worker knows it, and as the script does.
@@ -112,6 +114,8 @@ class Start(msgspec.Struct, array_like=True):
     variables: Settings | None = None  #: What earlier tasks have set.
     keys: Keys = {}
     filled: list[Variable] = []  #: The properties that earlier tasks have filled, in that order.
+    joins: Joins | None = None
+    likely_joins: Joins | None = None  #: What earlier calls of its line have needed.
 
 
 class Lookups(msgspec.Struct, array_like=True):

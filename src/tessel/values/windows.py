@@ -89,6 +89,24 @@ def within(outer: Window, inner: Window) -> View:
     return *array, offset + _dot(first, strides), inner[3], inner_strides, dtype  # type: ignore[return-value]
 
 
+def nested(outer: View, inner: View) -> View:
+    """Do as `within`, for any two views."""
+    if outer is None or inner is None:
+        return inner if outer is None else outer
+    if not (outer and inner):
+        return ()
+    if inner[:2] == outer[3:5]:
+        return *outer[:2], outer[2] + inner[2], *inner[3:]
+    is_alike = np.dtype(outer[5]).itemsize == np.dtype(inner[5]).itemsize
+    return within((*outer[:5], inner[5]), inner) if is_alike else ()
+
+
+def outer_extent(window: Window) -> Extent:
+    """Return that of the array in which a window lies. It may have only a field of each item."""
+    step = min(filter(None, map(abs, window[1])), default=0)
+    return 0, window[0], window[1], f"|V{max(phantom(window[2:]).itemsize, step)}"
+
+
 def _by_index(window: Window) -> tuple[Numbers, list[Numbers]] | None:
     """Return the index of a view's first item, and how that moves along each of the view's axes."""
     outer_shape, outer_strides, offset, shape, strides, _ = window

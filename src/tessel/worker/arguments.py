@@ -14,9 +14,10 @@ from tessel.values import arrays, codec, defaults, definitions, places
 from tessel.values.compare import difference
 from tessel.values.decoder import Decoder
 from tessel.values.errors import TaskMisuse
+from tessel.values.joins import Spot
 from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
-from tessel.values.members import decoded_identities, mutable_objects
+from tessel.values.members import decoded_identities, identities, mutable_objects
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 from tessel.values.recorder import Handle
@@ -58,9 +59,9 @@ class Arguments(Decoder):
         self.has_live = False  #: Whether it reads an input that is not watched.
 
     def decode(self, parts: list[Any], *, binding: bool = True) -> None:
-        writes, bound, function, args, kwargs, table, blocks, _, self._first, self._written, _ = (
-            parts
-        )
+        writes, bound, function, args, kwargs, table, blocks, _, self._first, self._written = parts[
+            :10
+        ]
         Decoder.__init__(self, table, blocks)
         self._writing, self._carried = True, writes
         self.writes: list[Any] = [
@@ -227,6 +228,31 @@ class Arguments(Decoder):
             found += [((~at, tag), each, False) for tag, each in tables.items()]
         return found
 
+    def marked_inputs(self, *, are_all: bool) -> set[int]:
+        """Return where the inputs are that may hold a copy, or something that has one."""
+        found, marked = set(), self._versions.marked
+        groups = {id(k.group) for k in self._kept.values() if type(k) is Loaded and k.is_marked}
+        for position, group in self._groups.items() if are_all or groups or marked else ():
+            at = self._first + position
+            # To write a bare array makes each copy of it stale, and the script refuses those.
+            is_plain = type(group[0]) in ATOMS or (position < self._written and _is_opaque(group))
+            if not is_plain and (are_all or id(group) in groups or self._inputs[at] in marked):
+                found.add(~at)
+        return found
+
+    def by_spot(self, unseen: int) -> dict[Spot, Any]:
+        """Return the objects that could have copies, but for those of one input."""
+        shown = _inside(self._values(), [*self.borrowed, *(self._paths or ())])
+        ids = {*map(id, shown), *map(id, self.objects[: self._own])}
+        found = {(0, n): item for n, item in enumerate(self.objects) if id(item) in ids}
+        numbered = {id(k.group): k.numbered for k in self._kept.values() if type(k) is Loaded}
+        for position, group in self._groups.items():
+            if (where := ~(self._first + position)) != unseen and type(group[0]) not in ATOMS:
+                objects = self._taken.get(position) or numbered.get(id(group))
+                tagged = decoded_identities(group, objects) if objects else identities(group)
+                found |= {(where, tag): item for tag, item in tagged.items()}
+        return {spot: item for spot, item in found.items() if type(item) is not Handle}
+
     def live_values(self) -> list[Any]:
         return [self._groups[position] for position in self._taken if position >= self._written]
 
@@ -253,15 +279,19 @@ class Arguments(Decoder):
             if position < self._written:
                 group, self._taken[position] = self._versions.take(version)
             elif isinstance(found := self._versions.borrow(version), Loaded):
-                self._kept[found.key], group = found, found.group
-                if found.tables:
-                    self._read_tables.append((self._first + position, found.tables))
+                self._note_loaded(self._first + position, found)
+                group = found.group
             else:
                 group = found
                 if type(group[0]) not in ATOMS and not isinstance(group[0], Sheaf):
                     self.has_live, self._taken[position] = True, None
             self._groups[position] = group
         return group
+
+    def _note_loaded(self, at: int, loaded: Loaded) -> None:
+        self._kept[loaded.key] = loaded
+        if loaded.tables:
+            self._read_tables.append((at, loaded.tables))
 
     def _refuse_copies(self) -> None:
         """Raise if the code tests for a global's identity, and an input may hold a copy of it."""
@@ -323,8 +353,58 @@ class Arguments(Decoder):
         return changed_read("?", path, is_argument=True)
 
 
-def _inside(value: Any) -> list[Any]:
-    return mutable_objects([value], lambda item: Ref(0) if type(item) is Handle else None)
+class JoinedArguments(Arguments):
+    """A second decoding of a call, in which some objects take the place of others."""
+
+    __slots__ = ("_own_stand_ins", "_stand_ins")
+
+    def __init__(self, plain: Arguments, stand_ins: dict[int, codec.StandIns]) -> None:
+        """`stand_ins` are by where they are. The inputs that have no entry stay as they are."""
+        super().__init__(plain._call, plain._program, plain._versions, plain._paths)
+        self._stand_ins, self._own_stand_ins = stand_ins, stand_ins.get(0, {})
+        loaded = {id(k.group): k for k in plain._kept.values() if type(k) is Loaded}
+        for position, group in plain._groups.items():
+            at, is_live = plain._first + position, plain._taken.get(position, ()) is None
+            if ~at in stand_ins:
+                if is_live:
+                    self._versions.encode_live(self._inputs[at], group)
+                continue
+            self._groups[position] = group
+            self.has_live |= is_live and position >= plain._written
+            if position in plain._taken:
+                self._taken[position] = plain._taken[position]
+            elif found := loaded.get(id(group)):
+                self._note_loaded(at, found)
+
+    def value(self, node: Any) -> Any:
+        return codec.stood_in(self, self._own_stand_ins, node)
+
+    def spilled(self, index: int) -> Any:
+        return Decoder.spilled(self, index)
+
+    def may_have_kept(self) -> bool:
+        return True  # The garbage of the first decoding spoils the counts.
+
+    def release(self, *, reusable: bool) -> None:
+        super().release(reusable=False)
+
+    def _group(self, position: int) -> list[Any]:
+        if position not in self._groups:
+            version = self._inputs[at := self._first + position]
+            data, stand_ins = self._versions.read(version), self._stand_ins[~at]
+            if position < self._written:
+                self._groups[position], self._taken[position] = codec.load(data, (), stand_ins)
+            else:
+                self._note_loaded(at, found := Loaded(version, at, data, stand_ins))
+                self._groups[position] = found.group
+        return self._groups[position]
+
+
+def _inside(value: Any, besides: Iterable[Any] = ()) -> list[Any]:
+    ends = set(map(id, besides))
+    return mutable_objects(
+        [value], lambda item: Ref(0) if type(item) is Handle or id(item) in ends else None
+    )
 
 
 def _is_opaque(group: list[Any]) -> bool:

@@ -115,6 +115,9 @@ class Defaults:
             Table(instance, place, given.get(place, []), objects, is_written=is_written)
             for place, instance, is_written in found
         ]
+        if len({id(instance) for _, instance, _ in found}) < len(found):
+            for table in arguments.defaults:  # Copies have been joined, and share one listener.
+                table.use.is_listed = True
 
     def finish(
         self,

@@ -28,6 +28,7 @@ from tessel.intercept.variables import note_walk
 from tessel.protocol.offers import WORTH_KEEPING_SECONDS
 from tessel.protocol.work import SCRATCH_FOLDER, SCRATCH_MARK, Body, Call, Kind, Setup
 from tessel.system.gauge import Gauge
+from tessel.usercode.returned_arguments import is_built_in
 from tessel.values import (
     blanks,
     caches,
@@ -35,6 +36,7 @@ from tessel.values import (
     errors,
     finalizers,
     hooks,
+    joins,
     literals,
     properties,
     recorder,
@@ -45,8 +47,10 @@ from tessel.values.imports import Finder
 from tessel.values.nodes import ATOMS, UNPASSED
 from tessel.values.report import TaskReport
 from tessel.values.sheaves import Sheaf
-from tessel.worker import failures, imported
-from tessel.worker.arguments import Arguments
+from tessel.values.uses import Uses
+from tessel.worker import failures, imported, joining
+from tessel.worker.appends import appended_to
+from tessel.worker.arguments import Arguments, JoinedArguments
 from tessel.worker.defaults import Defaults
 from tessel.worker.files.read_once import READ_ONCE, orders_for
 from tessel.worker.files.sandbox import Sandbox
@@ -90,6 +94,8 @@ class Executor:
         self._defaults = Defaults(self._versions)
         self._reports: dict[int, TaskReport] = {}  # Of the running unit, by ticket.
         self._outputs: Outputs
+        self._unit: tuple[Body, Inputs]
+        self._has_copies = False  # Whether the running task can reach objects that may have some.
         self._literals: dict[bytes, Any] = {}  # Among the running call's arguments.
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
@@ -134,7 +140,7 @@ class Executor:
         self, body: Body, inputs: Inputs, outputs: Outputs, may_start: Callable[[int], bool]
     ) -> tuple[list[float], bool]:
         calls, unstored = body.calls, set(body.unstored)
-        self._outputs, self._reports = outputs, {}
+        self._outputs, self._reports, self._unit = outputs, {}, (body, inputs)
         self._undeclared.begin(body, inputs)
         self._defaults.begin_unit(body, inputs)
         self._versions.begin(calls, unstored, inputs, outputs)
@@ -163,8 +169,7 @@ class Executor:
                 if index and call.inputs:
                     self._versions.has_read(call.inputs)
             for version in self._sharing.unused():
-                if (ticket := self._catch_up(version)) is not None:
-                    outputs.add(ticket, self._reports[ticket].pieces())
+                self._report_late(version)
         except (NodeFault, CorruptInput, OSError) as fault:
             self._abandon()
             raise fault.args[0] if type(fault) is NodeFault else fault from None
@@ -254,7 +259,7 @@ class Executor:
             return
         arguments = self._prepare(call, program, parts)
         function = program.function if arguments.function is None else arguments.function
-        self._sharing.begin(call, program, arguments)
+        self._sharing.begin(call, program, arguments, has_copies=self._has_copies)
         self._is_followed = True
         kwargs = arguments.kwargs and {
             name: value for name, value in arguments.kwargs.items() if not name.startswith(UNPASSED)
@@ -319,12 +324,39 @@ class Executor:
         blanks.made.clear()
         arguments = Arguments(call, program, self._versions, paths)
         arguments.decode(parts)
-        self._arguments, self._blanks = arguments, blanks.made[:]
+        self._arguments, self._has_copies = arguments, False
         if not program.ready:
             program.settle()
+        function = program.function if arguments.function is None else arguments.function
+        marked = call.inputs and arguments.marked_inputs(are_all=len(parts) > _STATE + 1)
+        if marked and not is_built_in(function):
+            arguments = self._join(call, function, arguments, marked)
+        self._arguments, self._blanks = arguments, blanks.made[:]
         self._defaults.begin(call, arguments)
         arguments.watch()
         self._residue.entries.bring(arguments.read_objects, arguments.written_objects)
+        return arguments
+
+    def _join(self, call: Call, function: Any, plain: Arguments, marked: set[int]) -> Arguments:
+        """Return the call's arguments, with one object wherever line by line there is one."""
+        target, inputs = appended_to(function, plain), [*plain.inputs_taken()]
+        unseen = next((~each.position for each in inputs if each.group[0] is target), 0)
+        self._has_copies, objects = marked != {unseen}, plain.by_spot(unseen)
+        chosen = joining.choose(call.ticket, *self._unit, objects, marked)
+        report = self._reporting()
+        report.joins = joins.encode(joins.Joined(chosen, unseen))
+        report.uses = report.uses or Uses()  # So that its results wait until it has retired.
+        seen = (each.position for each in inputs if ~each.position != unseen)
+        behind = [at for at in seen if self._sharing.is_behind(call.inputs[at])]
+        if not (chosen or behind):
+            return plain
+        with contextlib.closing(joining.Joining(chosen, objects)) as joiner:
+            for at in behind:
+                self._report_late(call.inputs[at])
+                joiner.stand_ins.setdefault(~at, {})
+            blanks.made.clear()
+            arguments = JoinedArguments(plain, joiner.stand_ins)
+            arguments.decode(marshal.loads(call.arguments))
         return arguments
 
     def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
@@ -423,6 +455,10 @@ class Executor:
             return None
         self._reports.setdefault(late[0], TaskReport()).reviews.append(late[1])
         return late[0]
+
+    def _report_late(self, version: int) -> None:
+        if (ticket := self._catch_up(version)) is not None:
+            self._outputs.add(ticket, self._reports[ticket].pieces())
 
     def _written(self, group: list[Any], where: int, matching: Matching | None) -> list[Any]:
         """Return what to store for a written group: for an accumulator, the log."""

@@ -197,11 +197,15 @@ class Sharing:
         self._is_compared = False
         self._continued: list[int] = []  # The outputs that carry on from a written input.
         self._may_wait = True  # Whether the script can do without a review.
+        self._has_copies = False  # Whether the task can reach objects that may have some.
         recorder.after_log = self._after_log
 
-    def begin(self, call: Call, program: Program, arguments: Arguments) -> None:
+    def begin(
+        self, call: Call, program: Program, arguments: Arguments, *, has_copies: bool
+    ) -> None:
         """Take the outlines of what a task is about to write."""
-        self._followed, self._changes, self._continued, self._may_wait = {}, [], [], True
+        self._followed, self._changes, self._continued = {}, [], []
+        self._has_copies, self._may_wait = has_copies, not has_copies
         self._ticket, self._is_compared = call.ticket, False
         self._logs = call.inputs[1:] if program.name == "tessel.replay" else _NO_LOGS
         by_value = arguments.written_by_value()
@@ -271,7 +275,8 @@ class Sharing:
         for at in mutable:
             if len(groups[at - 1]) > 1 and (matching.taken[at] or matching.shared[at]):
                 matching.aside.append((at, count_inside(groups[at - 1][0])))
-            if matching.shared[at] and type(groups[at - 1][0]) is not recorder.Handle:
+            is_moved = self._has_copies and matching.taken[at]
+            if (matching.shared[at] or is_moved) and type(groups[at - 1][0]) is not recorder.Handle:
                 versions.marked.add(ticket + at)
         for at in live:
             self._leave_trail(ticket, at, groups[at - 1], matching)
@@ -289,6 +294,10 @@ class Sharing:
     def unused(self) -> list[int]:
         """Return the versions that have trails, and whose readers have not run."""
         return list(self._trails)
+
+    def is_behind(self, version: int) -> bool:
+        """Say whether the script has yet to learn the tags of a version that was handed on."""
+        return version in self._trails and self._trails[version].is_behind
 
     def catch_up(self, version: int) -> tuple[int, Review] | None:
         """A version is being stored after all. Return a ticket and what its report must add."""

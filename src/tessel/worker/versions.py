@@ -37,15 +37,23 @@ class Loaded:
         "version",
     )
 
-    def __init__(self, version: int, key: Any, data: bytes | memoryview) -> None:
+    def __init__(
+        self,
+        version: int,
+        key: Any,
+        data: bytes | memoryview,
+        stand_ins: codec.StandIns | None = None,
+    ) -> None:
         self.version, self.key, self.is_marked = version, key, codec.is_shared(data)
         self.mapped = [Mapped(data)] if _is_mapped(data) else []  # type: ignore[arg-type]
         #: All that a task could keep a reference to. A view refers to its block.
         self.objects: list[Any]
         if data[0] == _ARRAY:
-            self.group = self.objects = self.numbered = codec.decode(data)
+            self.group = self.objects = self.numbered = codec.load(data, (), stand_ins)[0]
         else:
-            decoder = codec.GroupDecoder(data)
+            decoder = (
+                codec.HealingDecoder(data, (), stand_ins) if stand_ins else codec.GroupDecoder(data)
+            )
             self.group, self.numbered = decoder.group, decoder.objects
             self.objects = decoder.objects + decoder.wrappers + arrays.bases(decoder.objects)
         self.tables = defaults.among(self.numbered)
@@ -101,6 +109,14 @@ class Versions:
             view = memoryview(data)
             return [sheaves.StoredSheaf(view, lambda at, size: view[at:][:size], AssertionError())]
         return [marshal.loads(data[1:])] if data[0] == _ATOM else Loaded(version, key, data)
+
+    def encode_live(self, version: int, group: list[Any]) -> None:
+        """Have a version that was handed on to the running call decoded after all."""
+        self._local[version] = b"".join(self._pieces(version, group))
+
+    def _pieces(self, version: int, group: list[Any]) -> list[codec.Buffer]:
+        is_marked = version in self.marked
+        return codec.Encoding(group).pieces(shared=True) if is_marked else codec.encode(group)
 
     def block(self, version: int) -> tuple[Any, Mapped | bytes]:
         """Return a blob of raw bytes for the task to read, and a key to `keep` it under."""
@@ -158,10 +174,7 @@ class Versions:
         """Store the unstored outputs that a call which did not run would read."""
         for version, group in self._live.items():
             try:
-                is_marked = version in self.marked
-                pieces = (
-                    codec.Encoding(group).pieces(shared=True) if is_marked else codec.encode(group)
-                )
+                pieces = self._pieces(version, group)
             except CannotTravel as error:  # The call that reads it will fail with this.
                 pieces = codec.encode([Apply(refuse, str(error.within("another task's output")))])
             self._outputs.add(version, pieces)

@@ -9,7 +9,6 @@ copy of it (see `objects.sharing.suspects`), and when it goes. So no copy is use
 the script's own, and a change counts even if it is later undone.
 """
 
-import bisect
 import contextlib
 import functools
 import gc
@@ -27,26 +26,28 @@ from tessel.cpython import native
 from tessel.objects.containers import is_users_class
 from tessel.objects.renaming import pointers
 from tessel.objects.renaming.objects import Objects
-from tessel.objects.sharing import twins
 from tessel.objects.sharing.copies import (
     CALL,
-    COMPARE,
     DROP,
     EXPOSE,
     OVERWRITE,
     SWEPT,
     SYNC,
     WAKE,
+    Bases,
     Copies,
+    Tokens,
 )
 from tessel.objects.sharing.defaults import Defaults
 from tessel.objects.sharing.healing import Healing, are_one
 from tessel.objects.sharing.kept import TICK, Keeper, Kept
 from tessel.objects.sharing.originals import Cause, Fault
 from tessel.objects.sharing.suspects import NO_GROUPS, Groups, Suspects
+from tessel.protocol.script import Report
 from tessel.script.printing.output import Output
+from tessel.usercode.returned_arguments import is_built_in
 from tessel.usercode.sites import Sites, has_finalizer
-from tessel.values import codec, gaps, hooks, literals
+from tessel.values import codec, gaps, hooks, joins, literals
 from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
@@ -59,6 +60,8 @@ from tessel.values.report import Review
 _SHARE_FOR_FEW, _SHARE_FOR_MANY, _FEW = 0.02, 0.1, 256
 _LONG_LOG = 512
 _NO_TOKENS: dict[int, int] = {}
+_NO_BASES: Bases = {}
+_LOGGING_PAUSES, _PAUSE_SECONDS = 600_000, 0.001
 _NO_OBJECTS: set[Kept] = set()
 
 
@@ -95,16 +98,17 @@ class Aliases:
         self, link: Link, sites: Sites, objects: Objects, output: Output, lock: Any
     ) -> None:
         self._link, self._sites, self._objects, self._output = link, sites, objects, output
-        self._copies = Copies(self._tells_twins_apart)
+        self._copies = Copies()
         self._log, self._newest = self._copies.log.add, self._copies.log.newest
         self._keeper = Keeper(objects, self._log)
         self.defaults = Defaults(link, sites, lock, self.filling)
         self._suspects, self._for_sweeps = Suspects(), Allowance(_SHARE_FOR_FEW)
         #: By site, for calls in a loop: the numbers of a call's objects, and what `_lend` gave.
-        self._last_lent: dict[int, tuple[dict[int, int], dict[int, int], set[Kept]] | None] = {}
+        self._last_lent: dict[int, tuple[dict[int, int], Tokens, set[Kept], Bases] | None] = {}
         self._ticket = 0  # Of the last call.
+        self._logged = 0  # Of the last that is in the log.
         self._last_calls: dict[int, int] = {}  # Tickets, by site.
-        self._last_given: tuple[list[int], dict[int, int]] = [], _NO_TOKENS
+        self._last_given: tuple[list[int], Tokens, Bases] = [], _NO_TOKENS, _NO_BASES
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
         self.read: set[int] = set()
         self._written: set[int] = set()
@@ -117,16 +121,21 @@ class Aliases:
         #: Objects that a sync has left apart, though line by line they are one.
         self._doubled: list[tuple[Kept, Kept, Fault]] = []
         self._releasing: set[int] = set()  # The versions whose sources are being released.
-        self.tellers: list[int] = []  #: Tickets of calls that could tell twins apart, if given any.
+        self.is_checking = False  #: The call that is being made is Tessel's, on a user's site.
+        hooks.script_has_copies = False
+        self._is_built_in = functools.cache(lambda at: is_built_in(sites.by_number[at].function))
         link.on_dropped.append(self._note_dropped)
         objects.aliases = self
         hooks.let_go, hooks.kept_references = self.sweep, self._keeper.references_to
         hooks.is_pending = lambda item: type(item) is Future or type(item) in native.real_types
 
-    def take_reports(self, settled: int, reviews: dict[int, list[Review]]) -> None:
+    def take_reports(
+        self, settled: int, reviews: dict[int, list[Review]], failed: list[int]
+    ) -> None:
         """It is called on the link's thread."""
         with self._copies.lock:
             self._copies.reviews |= reviews
+            self._copies.first_failure = min([self._copies.first_failure, *failed])
             self._copies.advance(settled)
 
     def sound_until(self, settled: int) -> float:
@@ -168,13 +177,14 @@ class Aliases:
             self._look_around(ticket)
         if encoder.objects or inputs:
             self.on_objects(ticket, encoder, first, writes)
+        bases = _NO_BASES
         if encoder.objects:
             last = self._last_lent.get(site)
             is_usual = last and last[0] == encoder.numbers and not (written or encoder.sealed)
             if last and is_usual and keeper.lend_again(last[2], ticket):
-                _, tokens, lent = last
+                _, tokens, lent, bases = last
             else:
-                tokens, lent = self._lend(ticket, site, encoder, checksums)
+                tokens, lent, bases = self._lend(ticket, site, encoder, checksums)
         has_suspects = groups and (len(groups) > 1 or not groups[0] <= lent)
         # A replay never looks at what its inputs hold.
         if (has_suspects or (suspects.synced and (inputs or self._heals))) and first > ticket + 1:
@@ -182,41 +192,34 @@ class Aliases:
         if groups or lent:
             suspects.note_call(groups, lent, ticket, first, writes)
         carried = writes if is_flat(writes) else [one if type(one) is int else 0 for one in writes]
-        self._newest.append((CALL, ticket, site, inputs, carried, first, tokens))
-        self._last_given, self._last_calls[site] = (inputs, tokens), ticket
+        may_look = not (self.is_checking or self._is_built_in(site))
+        self._newest.append((CALL, ticket, site, inputs, carried, first, tokens, bases, may_look))
+        self._last_given = inputs, tokens, bases
+        self._last_calls[site] = self._logged = ticket
         if written and tokens:
             self._hand_over(ticket, inputs, writes, encoder, tokens)
         if len(self._newest) > _LONG_LOG:
             with self._copies.lock:
                 self._copies.log.compress()
 
-    def note_compared(self, argument: object, site: int) -> None:
-        """The last call compares this argument, or looks it up; see `objects.sharing.twins`."""
-        kept = self._keeper.by_id.get(id(argument))
-        if kept is not None and native.real_type(argument).__eq__ is object.__eq__:  # type: ignore[comparison-overlap]
-            self._log((COMPARE, self._ticket, kept.token, site))
-
-    def note_teller(self) -> None:
-        """The last call could tell two copies of one object apart."""
-        inputs, tokens = self._last_given
-        if len(inputs) + bool(tokens) > 1 and self._ticket not in self.tellers[-1:]:
-            self.tellers.append(self._ticket)
-
-    def before_sync(self, version: int) -> None:
-        """Raise if a call that this version may come from was given twins."""
-        if count := bisect.bisect(self.tellers, version):
-            self._catch_up(self.tellers[count - 1])
-            del self.tellers[:count]
-            self._raise_fault()
+    def joins_for(self, report: Report, unseen: int) -> joins.Joins | None:
+        """Return what a call that is to retire must have had joined, or None if it is refused."""
+        # A quick call can end before the thread that made it has logged it.
+        for _ in range(_LOGGING_PAUSES):
+            if self._logged >= report.ticket:
+                break
+            time.sleep(_PAUSE_SECONDS)
+        with self._copies.lock:
+            return self._copies.joins_for(report.ticket, unseen)
 
     def gave_twins(self, ticket: int) -> bool:
         """Say whether the last call got two copies of one object. That may need its reports."""
-        inputs, tokens = self._last_given
+        inputs, tokens, bases = self._last_given
         if ticket != self._ticket or len(inputs) + bool(tokens) < 2:
             return False
         self._catch_up(ticket)
         with self._copies.lock:
-            return bool(self._copies.twins(inputs, tokens))
+            return bool(self._copies.twins(inputs, tokens, bases).causes)
 
     def note_trapped(self, array: object) -> None:
         if (kept := self._keeper.by_id.get(id(array))) is not None:
@@ -275,6 +278,7 @@ class Aliases:
             self._suspects.synced[keeper.by_token[tokens[tag]]] = now
         with self._copies.lock:
             rivals = list(healing.rivals())
+            hooks.script_has_copies |= healing.leaves_copy_of_a_version()
             self._copies.expect_sync(version, tokens)
         for tag, others, first, why in rivals:
             others.add(0 if first is None else tokens.get(first, 0))
@@ -349,9 +353,10 @@ class Aliases:
 
     def _lend(
         self, ticket: int, site: int, encoder: Encoder, checksums: dict[int, int]
-    ) -> tuple[dict[int, int], set[Kept]]:
+    ) -> tuple[Tokens, set[Kept], Bases]:
         """Keep and sample a call's objects. Return their tokens by number, and them as suspects."""
         keeper, written, tokens, lent = self._keeper, encoder.written_objects, {}, set()
+        bases: Bases = {}
         for number, item in _carried(encoder) if encoder.sealed else enumerate(encoder.objects):
             # A written object that no call has read has no copies.
             if _can_be_lent[type(item)] and (
@@ -366,11 +371,13 @@ class Aliases:
                 lent.add(kept)
                 if kept.base is not None:
                     lent.add(kept.root)
+                    bases[number] = kept.root.token, kept.window(), keeper.number_of(item)
         # Ids tell only while their objects are kept, and a view may be kept by way of its like.
         if len(lent) == len(tokens) == len(encoder.numbers) and not (checksums or encoder.sealed):
             is_kept = encoder.numbers.keys() <= keeper.by_id.keys() and ticket != self.mortal_ticket
-            self._last_lent[site] = (dict(encoder.numbers), tokens, lent) if is_kept else None
-        return tokens, lent
+            last = dict(encoder.numbers), tokens, lent, bases
+            self._last_lent[site] = last if is_kept else None
+        return tokens, lent, bases
 
     def _hand_over(
         self, ticket: int, inputs: list[int], writes: Sequence[Any], encoder: Encoder,
@@ -500,10 +507,6 @@ class Aliases:
                 " Have the task return or store a copy (`x.copy()`)",
             )
 
-    def _tells_twins_apart(self, site: int) -> bool:
-        code = getattr(self._sites.by_number[site].function, "__code__", None)
-        return code is not None and twins.tests_identity(code)
-
     def _raise_fault(self) -> None:
         gaps.raise_for_reads()
         confusion, causes = self._copies.confusion, self._copies.fault
@@ -519,7 +522,7 @@ class Aliases:
             causes += (Cause(confusion[0], ""),)
             name = self._sites.by_number[confusion[0]].name
             trouble = (
-                f"{name} gets both and tests for identity. Line by line they are one"
+                f"{name} gets both. Line by line they are one"
                 " object, but here they are copies. Call tessel.sync on its arguments first"
             )
         raise self._error(causes, trouble)

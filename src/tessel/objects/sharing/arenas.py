@@ -6,9 +6,11 @@ from collections.abc import Callable
 
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
+from numpy.lib.stride_tricks import as_strided
 
 from tessel.values.windows import Extent, phantom
 
+OBJECTS = "|O"
 _MAPPED_BYTES, _MOST_WASTE = 2**14, 2**29
 _waste = 0  # Bytes of living arenas that take room, though their first view does not lie in them.
 
@@ -47,7 +49,12 @@ class Arena:
         """Return None if it is the first, and its gaps would take too much room."""
         if not self.include(view):
             return None
-        if (memory := self._memory()) is None:
+        memory, has_objects = self._memory(), view[3] == OBJECTS
+        if memory is not None and memory.dtype.hasobject != has_objects:
+            return None
+        if has_objects:
+            return self._objects_at(view, memory)
+        if memory is None:
             is_mapped = (size := self._end - self._start) >= _MAPPED_BYTES
             waste = (_room_for(view) if is_mapped else size) - phantom(view).nbytes
             self._has_declined |= waste > 0 and _waste + waste > _MOST_WASTE
@@ -61,6 +68,14 @@ class Arena:
                 weakref.finalize(memory, _add_waste, -waste)
         start, shape, strides, dtype = view
         return np.ndarray(shape, dtype, memory, start - self._start, strides)
+
+    def _objects_at(self, view: Extent, memory: np.ndarray | None) -> np.ndarray:
+        size = np.dtype(OBJECTS).itemsize
+        if memory is None:
+            self._memory = weakref.ref(
+                memory := np.empty((self._end - self._start) // size, object)
+            )
+        return as_strided(memory[(view[0] - self._start) // size :], *view[1:3])
 
 
 def _bounds(extent: Extent) -> tuple[int, int]:

@@ -18,22 +18,27 @@ import itertools
 import marshal
 import threading
 import zlib
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Container, Hashable, Iterable, Iterator
 from typing import Any
 
 from tessel.objects.sharing.arenas import Arena
 from tessel.objects.sharing.originals import Cause, Copy, Fault, Form, Holder, Original, Place
+from tessel.objects.sharing.twins import Given, Twins
 from tessel.values import arrays
 from tessel.values.codec import WHOLE
+from tessel.values.joins import Joins
 from tessel.values.nodes import MARSHAL_VERSION
-from tessel.values.report import OF_A_TABLE, Review, Run, Window
-from tessel.values.windows import Extent, may_overlap, phantom
+from tessel.values.report import OF_A_TABLE, Review, Run, View, Window
+from tessel.values.windows import Extent, may_overlap, nested, phantom
 
 #: Events. Each is a tuple of one of these, its time, and the other arguments of its method below.
-CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP, EXPOSE, COMPARE = range(12)
+CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP, EXPOSE = range(11)
 _CHUNK = 512  # Few, so that events are gone before the collector has moved them twice.
 _LOOSE_CHUNKS = 512  # About 20 MB. Beyond that, memory matters more than the time that zlib takes.
 Tokens = dict[int, int]  #: By tag.
+#: By tag, for each view among a call's objects: its base's token, where it lies in that, and a
+#: number for it if its own token is that of another object, which views the same memory.
+Bases = dict[int, tuple[int, View, int]]
 
 
 class Log:
@@ -79,10 +84,10 @@ class Log:
 class Copies:
     """Hold `lock` around each method."""
 
-    def __init__(self, tells_twins_apart: Callable[[int], bool]) -> None:
-        """The function takes a site; see `objects.sharing.twins`."""
-        self._tells_twins_apart = tells_twins_apart
-        #: The site of the first call that could tell two copies apart, and the calls behind them.
+    def __init__(self) -> None:
+        self._joined = 0  # The ticket of the last call whose worker has looked for twins.
+        self.first_failure = float("inf")  #: A ticket. Calls from there on may never have run.
+        #: The site of the first call that got twins unjoined, and the calls behind those.
         self.confusion: tuple[int, Fault] | None = None
         self.lock, self.log = threading.Lock(), Log()
         self.reviews: dict[int, list[Review]] = {}  #: By ticket.
@@ -96,7 +101,7 @@ class Copies:
         self._handlers: list[Any] = [
             *(self._call, self._sync, self._script_changed),
             *(self._gone, self._merged, self._adjoined, self._overwritten),
-            *(self._woken, self._swept, self._dropped, self._exposed, self._compared),
+            *(self._woken, self._swept, self._dropped, self._exposed),
         ]
 
     def advance(self, settled: int) -> float:
@@ -149,21 +154,43 @@ class Copies:
             for other in form.original.overlapping(form)
         )
 
-    def twins(self, versions: list[int], tokens: Tokens) -> Fault:
-        """Return the calls behind two copies of one object among these, if there are any."""
-        holders = [self._holders[version] for version in versions if version in self._holders]
-        found = [(p, holder.aside) for holder in holders for p in holder.places.values()]
-        found += [(self.in_script.get(token, []), frozenset()) for token in tokens.values()]
-        seen: dict[Original, list[tuple[Copy, Form]]] = {}
-        for place, aside in found:
-            for copy, form in _current(place):
-                if copy in aside:
-                    continue
-                for other, its_form in seen.setdefault(form.original, []):
-                    if other is not copy and form.may_overlap(its_form):
-                        return form.blame(copy, other)
-                seen[form.original].append((copy, form))
-        return ()
+    def twins(self, inputs: list[int], tokens: Tokens, bases: Bases, unseen: int = 0) -> Twins:
+        """Return those among a call's objects, but for any that are at `unseen`."""
+        found = []
+        for at, version in enumerate(inputs):
+            if ~at != unseen and (holder := self._holders.get(version)):
+                for tag, place in holder.places.items():
+                    held = (each for each in _current(place) if each[0] not in holder.aside)
+                    found += [Given.of((~at, tag), *each) for each in held]
+        for tag, token in tokens.items() if found else ():
+            place = _current(self.in_script.get(token, []))
+            own = [Given.of((0, tag), *each) for each in place]
+            if tag in bases and bases[tag][2]:
+                own = [each._replace(name=bases[tag][2]) for each in own]
+            found += own or [Given((0, tag), (0, tag), *self._anchor(token, bases.get(tag)))]
+        return Twins(found)
+
+    def joins_for(self, ticket: int, unseen: int) -> Joins | None:
+        """Return None if it is refused. It must be in the log, and all before it have reported."""
+        self.advance(ticket)
+        if not (self.has_shared and (events := self.log.front())):
+            return Joins()
+        _, self._joined, site, inputs, _, _, tokens, bases, _ = events[0]
+        assert self._joined == ticket
+        twins = self.twins(inputs, tokens, bases, unseen)
+        if not twins.unjoinable:
+            return twins.joins
+        self.confusion = self.confusion or (site, twins.unjoinable)
+        self.sound_until = min(self.sound_until, ticket)
+        return None
+
+    def _anchor(self, token: int, base: tuple[int, View, int] | None) -> tuple[Hashable, View]:
+        """Return what one of the script's objects is a view of, and which view."""
+        token, view = base[:2] if base else (token, None)
+        for each in _current(self.in_script.get(token, [])):
+            outer = Given.of((0, 0), *each)
+            return outer.root, nested(outer.view, view)
+        return token, view
 
     def has_copies(self, version: int) -> bool:
         return bool(self._places(version))
@@ -174,8 +201,9 @@ class Copies:
         self._name_heirs(version)
 
     def _call(
-        self, ticket: int, site: int, inputs: list[int], writes: Any, first: int, tokens: Tokens
-    ) -> None:
+        self, ticket: int, site: int, inputs: list[int], writes: Any, first: int, tokens: Tokens,
+        bases: Bases, may_look: bool,
+    ) -> None:  # fmt: skip
         """`writes` has the version, or 0, that each output from `first` on carries on from."""
         if holders := self._holders:
             # A replay never looks at what its inputs hold, and acts as of its first log.
@@ -183,8 +211,10 @@ class Copies:
             for version in () if is_replay else inputs:
                 if (holder := holders.get(version)) is not None:
                     holder.used, self.fault = ticket, self.fault or holder.fault
-            if inputs and not (is_replay or self.confusion) and self._tells_twins_apart(site):
-                self.confusion = (site, why) if (why := self.twins(inputs, tokens)) else None
+            is_unjoined = may_look and self._joined != ticket < self.first_failure
+            if inputs and is_unjoined and not (is_replay or self.confusion):
+                why = self.twins(inputs, tokens, bases).causes
+                self.confusion = (site, why) if why else None
             for new, old in enumerate(writes, first):
                 self._overwritten(inputs[1] if is_replay else ticket, old)
                 if (holder := holders.pop(old, None)) is not None:
@@ -192,16 +222,17 @@ class Copies:
         for review in self.reviews.pop(ticket, ()):
             self.has_shared |= bool(review.shares)
             if self.has_shared:
-                self._review(review, ticket, inputs, tokens, Cause(site, review.parameter))
+                self._review(review, ticket, inputs, tokens, bases, Cause(site, review.parameter))
         if self._synced and holders:
             for version in (*inputs, *range(ticket + 1, first + len(writes))):
                 self._name_heirs(version)
 
     def _review(
-        self, review: Review, ticket: int, inputs: list[int], tokens: Tokens, cause: Cause
-    ) -> None:
+        self, review: Review, ticket: int, inputs: list[int], tokens: Tokens, bases: Bases,
+        cause: Cause,
+    ) -> None:  # fmt: skip
         def objects(runs: list[Run]) -> Iterator[tuple[int, int, Place, int, int, Any]]:
-            """Yield each one's version or 0, its tag or token, its place, and the rest."""
+            """Yield each one's version or 0, its tag, its place, and the rest."""
             for where, first, count, to, tag, detail in runs:
                 version = where and (ticket + where if where > 0 else inputs[~where])
                 if version and version not in self._holders and runs is not review.shares:
@@ -210,7 +241,8 @@ class Copies:
                     key = first + offset if version else tokens.get(first + offset)
                     if key is not None:
                         place = (self._places(version) if version else self.in_script).get(key, [])
-                        yield version, key, _current(place), ticket + to, tag + offset, detail
+                        rest = ticket + to, tag + offset, detail
+                        yield version, first + offset, _current(place), *rest
 
         for _, _, place, _, _, maker in objects(review.changes):
             self._change(place, inputs[~maker] if maker < 0 else ticket - maker)
@@ -222,9 +254,12 @@ class Copies:
             for copy, form in place:
                 self._enter(ticket, to, tag, copy, form.seen_through(view))
         made: dict[tuple[Copy, int], Copy] = {}  # Views of one copy stay one.
-        for version, key, place, to, tag, view in objects(review.shares):
-            for source, form in place or self._originate(ticket, version, key, cause):
+        for version, old, place, to, tag, view in objects(review.shares):
+            key, base = (old, None) if version else (tokens[old], bases.get(old))
+            for source, form in place or self._originate(ticket, version, key, base, cause):
                 copy = made.setdefault((source, to), Copy(cause))
+                if view is None:
+                    copy.set_name(form, (base and base[2]) or source.name_of(form))
                 form.original.is_table |= cause.parameter == OF_A_TABLE
                 # Of two written arguments that have one object, either may have it as a member.
                 copy.may_be_scripts = source.may_be_scripts and version > ticket
@@ -233,13 +268,14 @@ class Copies:
             if holder := self._holders.get(ticket + where):
                 holder.set_aside(first_tag)
 
-    def _originate(self, ticket: int, version: int, key: int, cause: Cause) -> Place:
+    def _originate(self, ticket: int, version: int, key: int, base: Any, cause: Cause) -> Place:
         """Enter an object that is copied for the first time since it last changed."""
         original = Original(cause)
         place = [(original.home, original.whole)]
         if version:
             self._enter(ticket, version, key, *place[0])
         else:
+            original.anchor = self._anchor(key, base)
             self.in_script[key] = place
             original.whole.named[key] = original.home
             original.whole.name_heir(key)
@@ -290,20 +326,10 @@ class Copies:
 
     def _exposed(self, ticket: int, token: int) -> None:
         """The last call may write this very object. It could read another copy, and then undo."""
-        self.fault = self.fault or self._twin_in_input(ticket, token, if_written=False)
-
-    def _compared(self, ticket: int, token: int, site: int) -> None:
-        """The last call compares this object, which equals only itself."""
-        if not self.confusion and (why := self._twin_in_input(ticket, token, if_written=True)):
-            self.confusion = site, why
-
-    def _twin_in_input(self, ticket: int, token: int, *, if_written: bool) -> Fault:
         for copy, form in _current(self.in_script.get(token, [])):
             for other, holder in form.holders.items():
-                is_given = holder.used == ticket and (if_written or holder.ticket != ticket)
-                if is_given and other not in holder.aside:
-                    return form.blame(copy, other)
-        return ()
+                if holder.used == ticket != holder.ticket and other not in holder.aside:
+                    self.fault = self.fault or form.blame(copy, other)
 
     def _merged(self, time: float, view: int, base: int, window: Window) -> None:
         """`window` says where the base lies from the view."""

@@ -15,12 +15,13 @@ from tessel.cpython.instances import own_dict
 from tessel.objects.renaming.census import owner_of
 from tessel.objects.renaming.memory import is_array
 from tessel.objects.renaming.objects import Objects
+from tessel.objects.sharing.arenas import OBJECTS, Arena
 from tessel.objects.sharing.kept import Keeper
 from tessel.objects.sharing.originals import Fault, Form, Place
 from tessel.usercode.sites import has_finalizer
 from tessel.values import codec, hooks, reducers
 from tessel.values.report import Window
-from tessel.values.windows import through
+from tessel.values.windows import Extent, through
 
 
 class Healing:
@@ -47,6 +48,11 @@ class Healing:
         placed = (form for form in forms if form.original.site and form.original.site[0].is_in_use)
         others = (other for form in placed for other in self._overlapping(form))
         return {token for other in others for token in (*other.heirs, *other.named)}
+
+    def leaves_copy_of_a_version(self) -> bool:
+        """Say whether the script gets a copy of something that is at home in another version."""
+        held = (each for tag in self._places.keys() - self.healed for each in self._places[tag])
+        return any(copy is not f.original.home and not f.original.anchor for copy, f in held)
 
     def rivals(self) -> Iterator[tuple[int, set[int], int | None, Fault]]:
         """Yield a tag that is not healed, and the tokens and any tag of what is one with it."""
@@ -105,7 +111,7 @@ class Healing:
             return None
         # What is left is an object and its `__dict__`.
         if form.view is None and type(other) is dict:
-            object.__setattr__(copy, "__dict__", other)
+            with_one_dict(copy, other)
         if form.view is None or type(copy) is not dict:
             return None
         if kept := self._keeper.by_id.get(id(whole)):
@@ -124,14 +130,12 @@ class Healing:
     def _in_arena(self, tag: int, copy: np.ndarray) -> np.ndarray:
         for _, form in self._places[tag]:
             site, extent = form.original.site, form.original.extent_of(form.view)
-            if form.changer or not (site and extent and extent[1] == copy.shape):
+            if form.changer or not (site and extent):
                 continue
             if (form.view or site[0].is_wider or site[0].is_in_use) and self._can_move(tag, form):
-                memory = site[0].array_at((*extent[:3], f"|V{copy.itemsize}"))
-                if memory is not None:
-                    memory = memory.view(copy.dtype)
-                    memory[...] = np.ndarray.view(copy, np.ndarray)
-                    return _dressed_as(copy, memory)
+                moved = moved_to(site[0], extent, copy)
+                if moved is not None:
+                    return moved
         return copy
 
     def _can_move(self, tag: int, form: Form) -> bool:
@@ -141,6 +145,29 @@ class Healing:
             [f.original for _, f in place if f.view != ()][:1] == [form.original]
             for place in places
         )
+
+
+def room_for(arena: Arena, extent: Extent, copy: np.ndarray) -> np.ndarray | None:
+    has_objects = copy.dtype.str == OBJECTS
+    if extent[1] != copy.shape or copy.dtype.hasobject != has_objects:
+        return None
+    return arena.array_at((*extent[:3], OBJECTS if has_objects else f"|V{copy.itemsize}"))
+
+
+def moved_to(arena: Arena, extent: Extent, copy: np.ndarray) -> np.ndarray | None:
+    """Return an array like `copy` that lies in an arena, if there can be one."""
+    if (memory := room_for(arena, extent, copy)) is None:
+        return None
+    memory = memory.view(copy.dtype)
+    memory[...] = np.ndarray.view(copy, np.ndarray)
+    return _dressed_as(copy, memory)
+
+
+def with_one_dict(owner: object, names: dict[str, Any] | None) -> Any:
+    """Return an object's `__dict__`, which from now on is `names` if that is given."""
+    if names is not None:
+        object.__setattr__(owner, "__dict__", names)
+    return own_dict(owner)
 
 
 def are_one(first: object, second: object) -> bool:

@@ -11,6 +11,7 @@ import contextlib
 import gc
 import itertools
 import sys
+import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
@@ -24,6 +25,7 @@ from tessel.objects.renaming.objects import Objects
 from tessel.objects.sharing.copies import ADJOIN, CHANGE, GONE, MERGE
 from tessel.values._digest import Sample, digest, doubtful
 from tessel.values.outlines import array_outline, is_same, is_small, outline, take_digest
+from tessel.values.report import Window
 from tessel.values.windows import Extent
 
 #: The time from one thing that the script does between two calls to the next.
@@ -53,6 +55,11 @@ class Kept(Sample):
     def root(self) -> "Kept":
         return self if self.base is None else self.base.root
 
+    def window(self) -> Window:
+        """Return where a view lies in its root."""
+        (start, shape, strides, _), inner = _extent(self.root.instance), _extent(self.instance)
+        return shape, strides, inner[0] - start, *inner[1:]
+
 
 class Keeper:
     def __init__(self, objects: Objects, log: Callable[[Any], None]) -> None:
@@ -68,6 +75,7 @@ class Keeper:
         #: A time by which the log has said what became of each object that is no longer kept.
         self.last_parting = 0.0
         self._tokens = itertools.count(1)
+        self._numbers: dict[int, tuple[int, object]] = {}  # By id, each with a weak reference.
 
     def lend(self, instance: object, time: float, checksum: int | None = None) -> Kept:
         """Keep an object, and sample it. `checksum` is of its contents as a call carries them."""
@@ -75,6 +83,15 @@ class Keeper:
         kept.lent = time
         self.sample(kept, time, checksum)
         return kept
+
+    def number_of(self, view: object) -> int:
+        """Tell apart the views that are kept only by way of their like. Return 0 for any other."""
+        key, numbers = id(view), self._numbers
+        if key in self.by_id:
+            return 0
+        if key not in numbers:
+            numbers[key] = next(self._tokens), weakref.ref(view, lambda _: numbers.pop(key))
+        return numbers[key][0]
 
     def lend_again(self, objects: Collection[Kept], time: float) -> bool:
         """Do as `lend` for each of these. Return False if one of them is kept no more."""

@@ -6,12 +6,12 @@ it stale in every other copy.
 """
 
 import itertools
-from collections.abc import Iterator, Set
+from collections.abc import Hashable, Iterator, Set
 from typing import NamedTuple
 
 from tessel.objects.sharing.arenas import Arena
 from tessel.values.report import View
-from tessel.values.windows import Extent, may_overlap, phantom, within
+from tessel.values.windows import Extent, may_overlap, nested, outer_extent, phantom, within
 
 
 class Cause(NamedTuple):
@@ -29,7 +29,7 @@ class Original:
 
     __slots__ = (
         *("cause", "home", "is_table", "neighbours", "scripts", "site", "views", "whole"),
-        "base",
+        *("anchor", "base"),
     )
 
     def __init__(self, cause: Cause) -> None:
@@ -39,15 +39,15 @@ class Original:
         self.scripts: set[tuple[Copy, Form]] = set()  #: Such copies, while versions hold them.
         self.site: tuple[Arena, Extent] | None = None  #: Where it goes, if the script lacks it.
         self.base: Form | None = None  #: An array that it lies in, and that a task has written.
+        #: If it was the script's: a token or an original that stands for its base, and its view.
+        self.anchor: tuple[Hashable, View] | None = None
         self.is_table = False  #: Its unknown views are values that look-ups have added.
         self.views: dict[View, Form] = {}
         self.neighbours: tuple[Original, ...] = ()  #: Other views of the script's that overlap it.
 
     def add_view(self, view: View) -> "Form":
         if view:
-            # The view may have only a field of each item.
-            size = max(phantom(view[2:]).itemsize, min(filter(None, map(abs, view[1])), default=0))
-            whole = 0, view[0], view[1], f"|V{size}"
+            whole = outer_extent(view)
             self.site = self.site or (Arena([whole]), whole)
             if (extent := self.extent_of(view)) is not None:
                 self.site[0].include(extent)
@@ -65,8 +65,7 @@ class Original:
         whole = self.site[1]
         if not view:
             return whole
-        if view[:2] != whole[1:3]:
-            view = within((*whole[1:3], 0, *whole[1:3], view[5]), view)
+        view = nested((*whole[1:3], 0, *whole[1:3], view[5]), view)
         return (whole[0] + view[2], *view[3:]) if view else None
 
     def overlapping(self, form: "Form") -> Iterator["Form"]:
@@ -83,11 +82,22 @@ class Original:
 class Copy:
     """One copy of an original's memory. The views that lie in it see each other's changes."""
 
-    __slots__ = ("cause", "may_be_scripts")
+    __slots__ = ("cause", "may_be_scripts", "names")
 
     def __init__(self, cause: Cause) -> None:
         self.cause = cause
         self.may_be_scripts = False  #: A sync may write it into an object that the script has.
+        self.names: dict[Form, Hashable] | None = None
+
+    def name_of(self, form: "Form") -> Hashable:
+        """Two views of the same memory are one object only if this is equal."""
+        usual = form if form.view is None else (self, form)
+        return self.names.get(form, usual) if self.names else usual
+
+    def set_name(self, form: "Form", name: Hashable) -> None:
+        if name is not form:
+            self.names = self.names or {}
+            self.names[form] = name
 
 
 _MAX_HEIRS = 8

@@ -1,103 +1,100 @@
-"""Whether a task's code could tell two copies of one object apart.
+"""Finding *twins*: objects that a call gets as copies, though line by line they are one.
 
-A task that gets a result and the argument of which it holds a part gets *twins*: two objects, where
-line by line there is one. Most tasks cannot tell, and may run. See `objects.sharing.copies`.
+They come from a result and the argument of which it holds a part, or from two such results.
 """
 
-import ast
-import functools
-from collections.abc import Iterator
-from types import CodeType
+from collections import defaultdict
+from collections.abc import Hashable, Iterable
+from typing import NamedTuple
 
-from tessel.usercode.gating import sources, syntax
-from tessel.usercode.gating.path_flow import helpers_of
-
-_IDENTITY_FUNCTIONS = {"id", "is_", "is_not", "shares_memory", "may_share_memory"}
-_SEARCHING_METHODS = {"index", "remove", "count", "get", "pop", "discard", "add", "setdefault"}
-
-
-@functools.cache
-def tests_identity(code: CodeType) -> bool:
-    """Say whether a function, or one of the user's that it names, asks if two objects are one."""
-    first = sources.definition_of(code)
-    reached = [first] if first else []
-    helpers, met = helpers_of(code), set[str | None]()
-    for function in reached:
-        nodes = syntax.walk(function)
-        own = {node.arg for node in nodes if type(node) is ast.arg}
-        own |= {n.id for n in nodes if type(n) is ast.Name and type(n.ctx) is ast.Store}
-        nodes = [node for node in nodes if type(node) in (ast.Compare, ast.Call, ast.Assign)]
-        if any(_tests_identity(node, own) for node in nodes) or _copies_together(nodes):
-            return True
-        called = {_name(node.func) for node in nodes if isinstance(node, ast.Call)}
-        reached += [one for name in called - met for one in helpers(name or "")]
-        met |= called
-    return False
+from tessel.objects.sharing.originals import Copy, Fault, Form
+from tessel.values import arrays
+from tessel.values.joins import Joins, Spot
+from tessel.values.report import View
+from tessel.values.windows import Extent, nested, outer_extent, phantom
 
 
-def compared_parameters(code: CodeType) -> list[str]:
-    """Return the parameters that a function compares or looks up, which may be by identity."""
-    function = sources.definition_of(code)
-    nodes = ast.walk(function) if function else ()
-    names = {getattr(operand, "id", None) for node in nodes for operand in _compared(node)}
-    parameters = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
-    return [name for name in parameters if name in names]
+class Given(NamedTuple):
+    """One of a call's objects."""
+
+    spot: Spot
+    name: Hashable  #: Equal for those that are the very same object line by line.
+    root: Hashable  #: What it is, or is a view of.
+    view: View
+    copy: Copy | None = None
+    form: Form | None = None
+
+    @classmethod
+    def of(cls, spot: Spot, copy: Copy, form: Form) -> "Given":
+        root, view = form.original.anchor or (form.original, None)
+        return cls(spot, copy.name_of(form), root, nested(view, form.view), copy, form)
+
+    @property
+    def side(self) -> Hashable:
+        """Objects on one side are to each other as they are line by line."""
+        return self.spot[0] and (self.spot[0], self.copy)
 
 
-def _tests_identity(node: ast.AST, own: set[str]) -> bool:
-    match node:
-        case ast.Compare(left, [ast.Is() | ast.IsNot()], [right]):
-            return _is_data(left, own) and _is_data(right, own)
-        case ast.Call(function):
-            return _name(function) in _IDENTITY_FUNCTIONS
-    return False
+class Twins:
+    def __init__(self, objects: Iterable[Given]) -> None:
+        self.joins = Joins()
+        self.causes: Fault = ()  #: The calls behind one pair, if there is any.
+        self.unjoinable: Fault = ()  #: Those behind a pair that no worker can make one.
+        families: dict[Hashable, list[Given]] = defaultdict(list)
+        for each in objects:
+            families[each.root].append(each)
+        for family in filter(_are_apart, families.values()):
+            self._add_same(family)
+            if any(each.view == () for each in family):
+                self._add_dicts(family)
+            elif any(each.view for each in family):
+                self._add_overlaps(family)
+        self.joins.same.sort()
+        self.joins.overlaps.sort()
+        self.joins.dicts.sort()
+
+    def _add_same(self, family: list[Given]) -> None:
+        by_name: dict[Hashable, dict[Hashable, Spot]] = defaultdict(dict)
+        for each in family:
+            by_name[each.name].setdefault(each.side, each.spot)
+        for sides in by_name.values():
+            if len(spots := sorted(set(sides.values()))) > 1:
+                self.joins.same.append(spots)
+                self.causes = self.causes or _causes(family)
+
+    def _add_dicts(self, family: list[Given]) -> None:
+        """An unknown view may be an object's `__dict__`. A worker refuses any other."""
+        owners = [each.spot for each in family if each.view is None]
+        views = sorted(each.spot for each in family if each.view == ())
+        if len({each.name for each in family}) == 1:
+            return
+        self.causes = _causes(family)
+        if any(each.view or (each.form and each.form.original.is_table) for each in family):
+            self.unjoinable = self.causes
+        elif owners:
+            self.joins.dicts += ((min(owners), view) for view in views)
+        else:
+            self.joins.dicts += ((views[0], view) for view in views[1:])
+
+    def _add_overlaps(self, family: list[Given]) -> None:
+        whole = outer_extent(next(each.view for each in family if each.view))
+        extents: list[Extent] = []
+        for each in family:
+            view = each.view and nested((*whole[1:3], 0, *whole[1:3], each.view[5]), each.view)
+            if view == ():
+                self.unjoinable = self.causes = _causes(family)
+                return
+            extents.append(view[2:] if view else whole)
+        for part in arrays.overlapping([*map(phantom, extents)]):
+            members = [family[at] for at in part]
+            if _are_apart(members) and len({each.name for each in members}) > 1:
+                self.joins.overlaps.append(sorted({(family[at].spot, extents[at]) for at in part}))
+                self.causes = self.causes or _causes(members)
 
 
-def _copies_together(nodes: list[ast.AST]) -> bool:
-    """Say whether a function copies or pickles something that it has put together."""
-    built: set[str | None] = set()
-    for node in nodes:
-        match node:
-            case ast.Assign(targets, value) if _puts_together(value):
-                built.update(map(_name, targets))
-            case ast.Assign([ast.Subscript(whole) | ast.Attribute(whole)], ast.Name()):
-                built.add(_name(whole))
-    calls = (node for node in nodes if isinstance(node, ast.Call) and node.args)
-    copied = (call.args[0] for call in calls if _is_copier(call.func))
-    return any(_puts_together(each) or _name(each) in built for each in copied)
+def _are_apart(objects: list[Given]) -> bool:
+    return len({each.spot for each in objects}) > 1 and len({each.side for each in objects}) > 1
 
 
-def _is_copier(function: ast.expr) -> bool:
-    is_text = _name(getattr(function, "value", function)) in ("json", "toml")
-    return _name(function) in ("deepcopy", "dumps", "dump") and not is_text
-
-
-def _puts_together(node: ast.expr) -> bool:
-    if isinstance(node, ast.Call):
-        given = [*node.args, *(keyword.value for keyword in node.keywords)]
-        return sum(isinstance(each, ast.Name) for each in given) > 1
-    return isinstance(node, ast.List | ast.Tuple | ast.Dict | ast.ListComp | ast.DictComp)
-
-
-def _compared(node: ast.AST) -> Iterator[ast.expr]:
-    match node:
-        case ast.Compare(left, [ast.In() | ast.NotIn()]):
-            yield left
-        case ast.Compare(left, [ast.Eq() | ast.NotEq()], [right]):
-            if not (isinstance(left, ast.Constant) or isinstance(right, ast.Constant)):
-                yield from (left, right)
-        case ast.Subscript(_, key):
-            yield key
-        case ast.Call(ast.Attribute(_, method), [key, *_]) if method in _SEARCHING_METHODS:
-            yield key
-
-
-def _is_data(node: ast.expr, own: set[str]) -> bool:
-    """Say whether this is a variable or a part of one, and so not a constant or a class."""
-    while isinstance(node, ast.Attribute | ast.Subscript):
-        node = node.value
-    return isinstance(node, ast.Name) and node.id in own
-
-
-def _name(node: ast.expr) -> str | None:
-    return getattr(node, "id", None) or getattr(node, "attr", None)
+def _causes(objects: list[Given]) -> Fault:
+    return next(e.form.blame(e.copy, None) for e in objects if e.spot[0] and e.form and e.copy)

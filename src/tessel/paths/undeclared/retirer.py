@@ -30,11 +30,12 @@ from tessel.protocol.files import LateWrite
 from tessel.protocol.script import MAX_USES_BYTES, Distrust, Report, Retired, Untrack
 from tessel.protocol.tags import WROTE, tag_of
 from tessel.system.conditions import Condition
-from tessel.values import untracked
+from tessel.values import joins, untracked
 from tessel.values.report import read_report
 from tessel.values.uses import Uses
 
 if TYPE_CHECKING:
+    from tessel.objects.sharing.aliases import Aliases
     from tessel.objects.sharing.defaults import Defaults
     from tessel.script.residue.judge import Judge
 
@@ -75,6 +76,7 @@ class Retirer:
         self.judge: Judge  #: Of what tasks leave in their process. It comes with the first call.
         self.is_void: Callable[[int], bool] = lambda _: False  #: See `Failures.is_void`.
         self.defaults: Defaults  #: Likewise, of the keys that their look-ups add.
+        self.aliases: Aliases  #: And of the copies that they get.
         self._late, link.on_late_write = late, self._on_late_write
         untracked.listeners.append(self._untrack)
         for path in untracked.paths:
@@ -237,6 +239,10 @@ class Retirer:
                 return count, []
             if task.uses is None:
                 continue
+            content = read_report(task.report.data)
+            # What it was given is known only once all before it have settled.
+            if content.joins and (count or not self._accepts_joins(task.report, content.joins)):
+                return count, []
             self._late.before_check(task)
             if not checker.can_tell(task):
                 return count, []
@@ -259,7 +265,6 @@ class Retirer:
             for read in task.uses.reads:
                 if read.program:
                     self._gifts.note_unfollowed(task.report, read.program)
-            content = read_report(task.report.data)
             residue, keys = content.residue, content.defaults
             if keys and not self.defaults.accepts(task.report, keys, self.judge.starts):
                 return count, []
@@ -274,6 +279,11 @@ class Retirer:
             if task.report.ticket in self._late.waiting:  # Those come before later calls' writes.
                 return count + 1, []
         return len(batch), []
+
+    def _accepts_joins(self, report: Report, data: bytes) -> bool:
+        joined = joins.decode(data)
+        wanted = self.aliases.joins_for(report, joined.unseen)
+        return wanted is None or self.judge.starts.accepts_joins(report, joined.joins, wanted)
 
     def _redo(self, stale: list[Stale]) -> None:
         with self._changed:

@@ -2,11 +2,12 @@
 
 from msgspec.structs import replace
 
-from tessel.client.link import Link
+from tessel.client.link import JobStopped, Link
 from tessel.protocol.script import Redo, Report, Retired
 from tessel.script.residue.firsts import Firsts
 from tessel.script.residue.objects import Named, Names
 from tessel.values import residue
+from tessel.values.joins import Joins
 from tessel.values.residue import Keys, Settings, Start
 
 
@@ -20,6 +21,8 @@ class Starts:
         self._again: dict[int, Start] = {}  # By ticket.
         self.variables: Settings = {}  #: What the call whose turn it is has to find.
         self.keys: dict[int, Keys] = {}  #: Likewise for its `defaultdict`s, by its ticket.
+        self._joins: dict[int, Joins] = {}  # And for its copies.
+        self._missed: dict[int, tuple[int, Joins]] = {}  # By site, the last call that lacked those.
         self._stale: list[int] = []
         self._ordered: list[int] = []
 
@@ -61,6 +64,23 @@ class Starts:
             self._unsent.add(report.site)
             self._stale.append(report.site)
 
+    def accepts_joins(self, report: Report, made: Joins, wanted: Joins) -> bool:
+        """If a worker has guessed wrong, have the call run again."""
+        self._joins = {report.ticket: wanted}
+        if made == wanted:
+            return True
+        site, primer = report.site, self._primer(report.site)
+        last, self._missed[site] = self._missed.get(site), (report.ticket, wanted)
+        if last == self._missed[site]:
+            raise JobStopped("a worker has not joined the copies that a call got; this is a bug")
+        self._again[report.ticket] = primer
+        is_steady = last and last[1] == wanted and not (wanted.overlaps or wanted.dicts)
+        if is_steady and primer.likely_joins != wanted:
+            self._primers[site] = replace(primer, likely_joins=wanted)
+            self._unsent.add(site)
+            self._stale.append(site)
+        return False
+
     def take_back_later(self, site: int, *, in_order: bool) -> None:
         """The site's calls that follow the one that runs again do so too."""
         self._stale.append(site)
@@ -70,6 +90,8 @@ class Starts:
         again, self._again = self._again, {}
         for ticket in again.keys() & self.keys.keys():
             again[ticket] = replace(again[ticket], keys=self.keys[ticket])
+        for ticket in again.keys() & self._joins.keys():
+            again[ticket] = replace(again[ticket], joins=self._joins[ticket])
         starts = {ticket: self._put(start) for ticket, start in again.items()}
         redo = Redo(0, {}, {}, [], self._ordered, starts, self._stale)
         self._stale, self._ordered, redo.primers = [], [], self._take_primers()
