@@ -1,11 +1,8 @@
 """A Python or NumPy that Tessel has not been tested on is refused, or passes a self-test first."""
 
-import re
-from pathlib import Path
-
-import numpy as np
 import pytest
 
+from tests.support.environments import install_numpy_as
 from tests.support.scripts import EMBEDDED, PYTHON, SEQUENTIAL, write_files
 
 SCRIPT = """
@@ -25,19 +22,6 @@ def env(tmp_path):
     return {"PYTHONPATH": str(tmp_path / "site-packages"), "TESSEL_HOME": str(tmp_path / "home")}
 
 
-def install_later_numpy(site, change=""):
-    """Make this NumPy pass for version 2.99."""
-    real = Path(np.__file__).parent
-    version = re.sub(
-        r'(?m)^version = ".*"', 'version = "2.99.0"', (real / "version.py").read_text()
-    )
-    changed = {"version.py": version, "__init__.py": (real / "__init__.py").read_text() + change}
-    write_files(site / "numpy", {name: text.encode() for name, text in changed.items()})
-    for path in real.iterdir():
-        if path.name not in (*changed, "__pycache__"):
-            (site / "numpy" / path.name).symlink_to(path)
-
-
 @pytest.mark.parametrize("runner", [EMBEDDED, PYTHON], ids=["tessel run", "python"])
 def test_a_later_python_is_refused_by_name(runner, env, tmp_path):
     pretence = "import sys; sys.hexversion = 0x030F01F0"
@@ -49,14 +33,14 @@ def test_a_later_python_is_refused_by_name(runner, env, tmp_path):
 
 
 def test_a_later_numpy_is_tested_once(env, tmp_path):
-    install_later_numpy(tmp_path / "site-packages")
+    install_numpy_as(tmp_path / "site-packages", "2.99.0")
     runs = [PYTHON.run(tmp_path / "work", env=env) for _ in range(2)]
     assert [run.stdout for run in runs] == ["1\n"] * 2, runs
     assert ["self-test on NumPy 2.99.0" in run.stderr for run in runs] == [True, False]
 
 
 def test_a_numpy_that_would_give_wrong_results_is_refused_by_name(env, tmp_path):
-    install_later_numpy(tmp_path / "site-packages", "\ndef seterr(**settings): pass\n")
+    install_numpy_as(tmp_path / "site-packages", "2.99.0", "\ndef seterr(**settings): pass\n")
     for _ in range(2):
         refused = PYTHON.run(tmp_path / "work", env=env)
         assert (refused.status, refused.stdout) == (1, ""), str(refused)

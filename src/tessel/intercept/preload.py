@@ -9,19 +9,19 @@ from pathlib import Path
 LIBRARY = str(Path(__file__).parents[1] / f"_view{sysconfig.get_config_var('EXT_SUFFIX')}")
 
 
-def with_preload(environment: dict[bytes, bytes]) -> dict[bytes, bytes]:
+def with_preload(environment: dict[bytes, bytes], library: str = LIBRARY) -> dict[bytes, bytes]:
     """Add the library after the user's own. It takes itself out again as it is loaded."""
-    users = environment.get(b"LD_PRELOAD")
-    return environment | {
-        b"LD_PRELOAD": loadable_name() if users is None else users + b":" + loadable_name()
-    }
+    users, name = environment.get(b"LD_PRELOAD"), loadable_name(library)
+    return environment | {b"LD_PRELOAD": name if users is None else users + b":" + name}
 
 
 @functools.cache
-def loadable_name() -> bytes:
-    if " " in LIBRARY or ":" in LIBRARY:  # The loader would split the path there.
-        return b"/proc/%d/fd/%d" % (os.getpid(), os.open(LIBRARY, os.O_RDONLY))
-    return os.fsencode(LIBRARY)
+def loadable_name(library: str = LIBRARY) -> bytes:
+    if " " in library or ":" in library:  # The loader would split the path there.
+        descriptor = os.open(library, os.O_RDONLY)
+        os.set_inheritable(descriptor, True)  # This very process may load it, after an exec.
+        return b"/proc/%d/fd/%d" % (os.getpid(), descriptor)
+    return os.fsencode(library)
 
 
 @functools.cache

@@ -4,6 +4,7 @@ Its imports take longer than all else in a short job. It learns of its job only 
 node that is sure to get a job can start one in advance.
 """
 
+import os
 import socket
 import subprocess
 import sys
@@ -11,6 +12,9 @@ from typing import NamedTuple
 
 from tessel.intercept.preload import with_preload
 from tessel.protocol.environment import at_start
+from tessel.protocol.work import Setup
+
+_TEMPLATE, _CHOICE = b"tessel.worker", b"tessel.worker.choice"
 
 
 class Template(NamedTuple):
@@ -22,24 +26,32 @@ class Template(NamedTuple):
 _spares: list[Template] = []
 
 
+def command(python: bytes, control: int, module: bytes = _TEMPLATE) -> list[bytes]:
+    return [python, b"-P", b"-m", module, b"%d" % control]
+
+
 def start_spare(scripts: dict[bytes, bytes]) -> None:
-    _spares.append(_start(at_start(scripts)))
+    _spares.append(_start(with_preload(at_start(scripts))))
 
 
-def start(scripts: dict[bytes, bytes]) -> Template:
-    """Return a new template, for a script that has this environment."""
-    environment = at_start(scripts)
+def start(setup: Setup) -> Template:
+    """Return a new template, in the script's own Python if this machine has that."""
+    environment = at_start(setup.environment)
+    scripts = setup.python, at_start(setup.environment, is_scripts_python=True)
+    if scripts != (os.fsencode(sys.executable), environment):
+        return _start(dict(os.environb), _CHOICE)
+    environment = with_preload(environment)
     if _spares and _spares[-1].environment == environment:
         return _spares.pop()
     return _start(environment)
 
 
-def _start(environment: dict[bytes, bytes]) -> Template:
+def _start(environment: dict[bytes, bytes], module: bytes = _TEMPLATE) -> Template:
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
     with theirs:
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "tessel.worker", str(theirs.fileno())],
-            env=with_preload(environment),
+            command(os.fsencode(sys.executable), theirs.fileno(), module),
+            env=environment,
             pass_fds=[theirs.fileno()],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,

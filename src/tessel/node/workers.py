@@ -202,7 +202,7 @@ class WorkerPool:
         assert setup is not None
         folder = self._folder = make_pool_folder(self._root, self._session.attach.job)
         (folder / "setup").write_bytes(msgspec.msgpack.encode(setup))
-        process, ours, _ = templates.start(setup.environment)
+        process, ours, _ = templates.start(setup)
         with contextlib.suppress(ConnectionError):  # If it has died, reading its socket will tell.
             ours.send(bytes(folder))
         assert process.stderr is not None

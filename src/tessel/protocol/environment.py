@@ -15,19 +15,22 @@ NODES_OWN = re.compile(
     r"|.*_session_dir|precondition_transports|app_num|num_nodes|launch|bound_at_launch)))"
     r"|PYTHONHOME)"
 )
-#: By these the node's Python finds Tessel. Workers get the script's once they are running.
-_INSTALLATION = re.compile(r"HOME|PYTHON(PATH|USERBASE|NOUSERSITE|PLATLIBDIR)")
+#: By these a Python finds its packages. Workers get the script's once they are running.
+_INSTALLATION = re.compile(r"HOME|PYTHON(HOME|PATH|USERBASE|NOUSERSITE|PLATLIBDIR)")
 
 
-def at_start(scripts: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
+def at_start(
+    scripts: Mapping[bytes, bytes], *, is_scripts_python: bool = False
+) -> dict[bytes, bytes]:
     """Return the environment in which this node starts Python for a script that has this one.
 
     The dynamic loader, the C library, Python and NumPy read theirs before any job is known.
     """
-    own = {name: value for name, value in os.environb.items() if _starts_as_nodes(name)}
-    return own | {name: value for name, value in scripts.items() if not _starts_as_nodes(name)}
 
+    def is_nodes(name: bytes) -> bool:
+        if _INSTALLATION.fullmatch(text := os.fsdecode(name)):
+            return not is_scripts_python
+        return bool(NODES_OWN.fullmatch(text))
 
-def _starts_as_nodes(name: bytes) -> bool:
-    text = os.fsdecode(name)
-    return bool(NODES_OWN.fullmatch(text) or _INSTALLATION.fullmatch(text))
+    own = {name: value for name, value in os.environb.items() if is_nodes(name)}
+    return own | {name: value for name, value in scripts.items() if not is_nodes(name)}

@@ -50,6 +50,8 @@ class Setup(Record):
 
     environment: dict[bytes, bytes]  #: The script's, for the interpreter's start.
     payload: bytes
+    python: bytes = b""  #: The script's interpreter,
+    directory: bytes = b""  #: and where that started.
 
 
 HELPER_PREFIX = "tessel."  #: Of the names of the tasks that Tessel itself submits.

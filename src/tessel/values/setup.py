@@ -35,6 +35,7 @@ _VARIABLE = re.compile(r"""["'${]([A-Z][A-Z0-9_]+)\b""")
 _SETTING = re.compile(r"environ(?:\[(?=.*\] =)|\.update\(|\.setdefault\()'?(\w*)")
 
 _versions: dict[str, tuple[str, str]] = {}  # The script's and this node's, where they differ.
+_missing: list[str] = []  # The script's packages that this node lacks.
 
 
 def make_setup() -> Setup:
@@ -54,7 +55,19 @@ def make_setup() -> Setup:
         named,
         origin.directory,
     )
-    return Setup(origin.for_workers_start(), marshal.dumps(payload, MARSHAL_VERSION))
+    places = os.fsencode(sys.executable), os.fsencode(origin.directory)
+    return Setup(origin.for_workers_start(), marshal.dumps(payload, MARSHAL_VERSION), *places)
+
+
+def software() -> dict[str, str]:
+    """Return the versions of this Python and its packages."""
+    return installed() | {"Python": _python()}
+
+
+def scripts_software(setup: Setup) -> dict[str, str]:
+    """Return what `software` does in the script."""
+    _, python, versions, *_ = marshal.loads(setup.payload)
+    return {**versions, "Python": python}
 
 
 def adopt(setup: Setup) -> None:
@@ -63,11 +76,13 @@ def adopt(setup: Setup) -> None:
     if stamp != _FORMAT:
         raise RuntimeError(f"unknown setup format {stamp}; is this another version of Tessel?")
     python, versions, libraries, folders, inherited, named, start = payload
-    if python != _python():
-        raise RuntimeError(f"the script runs on {python}, but this node has {_python()}")
-    add_library_folders(folders)
+    if python == _python():
+        add_library_folders(folders)
     here = installed()
     _versions.update((k, (v, here[k])) for k, v in versions.items() if here.get(k, v) != v)
+    _missing.extend(f"{name} {versions[name]}" for name in sorted(versions.keys() - here.keys()))
+    if python != _python():
+        raise _refusal([f"the script runs on {python}, but this node has {_python()}"], set())
     prefer_library_folders(folders)
     own = {k: v for k, v in os.environ.items() if NODES_OWN.fullmatch(k) and k not in named}
     os.environ.clear()
@@ -131,13 +146,20 @@ def require_same_packages() -> None:
         return
     from importlib.metadata import packages_distributions
 
-    for module, packages in packages_distributions().items():
-        for package in map(_normal, packages):
-            if module in sys.modules and package in _versions:
-                raise RuntimeError(
-                    f"the script has {package} {_versions[package][0]},"
-                    f" but this node has {package} {_versions[package][1]}"
-                )
+    owners = packages_distributions()
+    loaded = {_normal(name) for module in owners.keys() & sys.modules for name in owners[module]}
+    if not loaded.isdisjoint(_versions):
+        raise _refusal([], loaded)
+
+
+def _refusal(differences: list[str], loaded: set[str]) -> RuntimeError:
+    """Add all other differences, the loaded packages' first, since a task may yet load any."""
+    for name in sorted(_versions, key=lambda name: (name not in loaded, name)):
+        wanted, found = _versions[name]
+        differences.append(f"the script has {name} {wanted}, but this node has {name} {found}")
+    if _missing:
+        differences.append(f"this node lacks {', '.join(_missing)}")
+    return RuntimeError("; ".join(differences))
 
 
 def _python() -> str:

@@ -136,8 +136,10 @@ def main() -> None:
         with noting_imports():
             prepare(msgspec.msgpack.decode((folder / "setup").read_bytes(), type=Setup))
     except Exception as error:
+        # `tessel.worker.choice` may have said why this is not the script's own Python.
+        reason = ". ".join([str(error)[:8000] or repr(error), *sys.argv[2:]])
         with contextlib.suppress(ConnectionError):
-            node.send(wire.encode(wire.Unprepared(str(error)[:4000] or repr(error))))
+            node.send(wire.encode(wire.Unprepared(reason)))
     else:
         gc.freeze()  # Or each worker's collector would touch, and so copy, every inherited page.
         Template(node, folder).serve()
