@@ -1,6 +1,7 @@
 #: Proven limits
 #: Someone else changes one of a job's files just after the job has changed any, and its machine is lost before the next
-#: check, about a second later. The resume undoes that change unasked, saves the file, and says that it could not tell.
+#: check: about a second later, or more in a job with very many files. The resume undoes that change unasked,
+#: saves the file, and says that it could not tell.
 #: Shows: FAULT: exit 0, table is 1
 # See journal/a-lost-machine.md. The script's own unobserved write stands for the other's, so that it falls in the lease.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

@@ -1,6 +1,7 @@
 #: Proven limits
 #: A task's failure ends the run. A file that was open at that call keeps the script's later writes until the resume,
-#: if a library such as `gzip` holds it, it has two handles, or a `finally` is around the call. The run names the file.
+#: if a library such as `gzip` holds it, it has two handles, or a `finally` is around the call. What a library's generator
+#: cleans up in a later turn of the loop stays too. The run names the file.
 #: Shows: (?s)FAULT: the rows are 0 1 2.*may hold what the script wrote after
 # Lines after a call that will fail may already have run. See journal/back-to-a-call.md.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
