@@ -195,10 +195,14 @@ def numbered(encoder: Encoder) -> dict[int, Any]:
         numbers = met[bisect.bisect_left(met, span.start) : bisect.bisect_left(met, span.stop)]
         # Frames share blocks and indexes, and copy them on a write.
         (hidden if library == "pandas" else in_datasets).update(numbers)
-        if library == "pandas" and not hasattr(owner, "iloc"):
+        if library == "pandas" and not (hasattr(owner, "iloc") or hasattr(owner, "set_names")):
             hidden.add(span.start - 1)
     # So do datasets, except for their data.
     hidden.update([n for n in in_datasets - hidden if not isinstance(objects[n], np.ndarray)])
+    if hidden:  # But a change to these parts shows wherever they are.
+        owners = (owner for _, owner in encoder.sealed if not hooks.is_pending(owner))
+        parts = (part for owner in owners for part in _open_parts(owner))
+        hidden -= {encoder.numbers.get(id(part)) for part in parts if type(part) is not np.ndarray}
     return {
         number: objects[number]
         for number in met

@@ -165,9 +165,9 @@ class Copies:
         for tag, token in tokens.items() if found else ():
             place = _current(self.in_script.get(token, []))
             own = [Given.of((0, tag), *each) for each in place]
-            if tag in bases and bases[tag][2]:
-                own = [each._replace(name=bases[tag][2]) for each in own]
-            found += own or [Given((0, tag), (0, tag), *self._anchor(token, bases.get(tag)))]
+            own = own or [Given((0, tag), (0, tag), *self._anchor(token, bases.get(tag)))]
+            number = tag in bases and bases[tag][2]
+            found += [each._replace(name=number) for each in own] if number else own
         return Twins(found)
 
     def joins_for(self, ticket: int, unseen: int) -> Joins | None:

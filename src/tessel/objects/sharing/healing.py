@@ -33,6 +33,7 @@ class Healing:
         self._keeper, self._objects, self._places, self._data = keeper, objects, places, data
         self.healed: list[int] = []  #: The tags for which other objects have stood in.
         self._firsts: dict[Form, tuple[int, Any]] = {}  # Of the rest: a tag and its object.
+        self._names = {tag: place[0][0].name_of(place[0][1]) for tag, place in places.items()}
         self._overlaps: dict[Form, list[Form]] = {}
 
     def stand_ins(self, into: Sequence[Any]) -> codec.StandIns:
@@ -73,6 +74,20 @@ class Healing:
         return codec.index_of(self._data)
 
     def _stand_in(self, tag: int, copy: Any) -> Any:
+        """Views of the same items are one object only if they have the same number."""
+        view, number = self._like(tag, copy), self._names[tag]
+        if type(number) is not int or not is_array(copy):
+            return view
+        is_healed = tag in self.healed[-1:]
+        if (same := self._keeper.view_numbered(number)) is not None:
+            return same if is_healed else view
+        if is_healed and any(view is self._heir(form) for _, form in self._places[tag]):
+            other = self._view(view, None, copy)
+            view = view if other is None else other
+        self._keeper.give_number(view, number)
+        return view
+
+    def _like(self, tag: int, copy: Any) -> Any:
         for _, form in self._places[tag]:
             if (own := self._own(form, copy)) is not None:
                 self.healed.append(tag)
@@ -118,7 +133,7 @@ class Healing:
             kept.has_lent_its_dict = True
         return other if whole is None else own_dict(whole)
 
-    def _view(self, whole: Any, window: Window, copy: np.ndarray) -> Any:
+    def _view(self, whole: Any, window: Window | None, copy: np.ndarray) -> Any:
         look = functools.partial(_view_like, copy, window)
         if type(whole) not in native.real_types:
             return look(whole)
@@ -179,8 +194,8 @@ def are_one(first: object, second: object) -> bool:
     return first is second or any(each is first or each is second for each in names)
 
 
-def _view_like(copy: np.ndarray, window: Window, whole: Any) -> np.ndarray | None:
-    view = through(whole, window)
+def _view_like(copy: np.ndarray, window: Window | None, whole: Any) -> np.ndarray | None:
+    view = through(whole, window) if window else np.ndarray.view(whole, np.ndarray)
     if view is None or (view.shape, view.itemsize) != (copy.shape, copy.itemsize):
         return None
     return _dressed_as(copy, view.view(copy.dtype))

@@ -23,6 +23,7 @@ from tessel.objects.renaming.census import owner_of
 from tessel.objects.renaming.memory import Region, is_array, is_covered, layout_of
 from tessel.objects.renaming.objects import Objects
 from tessel.objects.sharing.copies import ADJOIN, CHANGE, GONE, MERGE
+from tessel.objects.sharing.originals import view_numbers
 from tessel.values._digest import Sample, digest, doubtful
 from tessel.values.outlines import array_outline, is_same, is_small, outline, take_digest
 from tessel.values.report import Window
@@ -75,7 +76,8 @@ class Keeper:
         #: A time by which the log has said what became of each object that is no longer kept.
         self.last_parting = 0.0
         self._tokens = itertools.count(1)
-        self._numbers: dict[int, tuple[int, object]] = {}  # By id, each with a weak reference.
+        self._numbers: dict[int, int] = {}  # Of views, by id.
+        self._numbered: dict[int, weakref.ref[Any]] = {}
 
     def lend(self, instance: object, time: float, checksum: int | None = None) -> Kept:
         """Keep an object, and sample it. `checksum` is of its contents as a call carries them."""
@@ -85,13 +87,23 @@ class Keeper:
         return kept
 
     def number_of(self, view: object) -> int:
-        """Tell apart the views that are kept only by way of their like. Return 0 for any other."""
-        key, numbers = id(view), self._numbers
-        if key in self.by_id:
-            return 0
-        if key not in numbers:
-            numbers[key] = next(self._tokens), weakref.ref(view, lambda _: numbers.pop(key))
-        return numbers[key][0]
+        """Tell apart the views of the same memory. Return 0 if its token does."""
+        if id(view) not in self._numbers and id(view) not in self.by_id:
+            self.give_number(view, next(view_numbers))
+        return self._numbers.get(id(view), 0)
+
+    def give_number(self, view: object, number: int) -> None:
+        key, numbers, views = id(view), self._numbers, self._numbered
+        numbers[key] = number
+
+        def refer(real: object) -> weakref.ref[Any]:
+            return weakref.ref(real, lambda _: views.pop(numbers.pop(key, 0), None))
+
+        is_trapped = type(view) in native.real_types
+        views[number] = self._objects.peek(view, None, refer) if is_trapped else refer(view)
+
+    def view_numbered(self, number: int) -> Any:
+        return reference() if (reference := self._numbered.get(number)) else None
 
     def lend_again(self, objects: Collection[Kept], time: float) -> bool:
         """Do as `lend` for each of these. Return False if one of them is kept no more."""

@@ -22,6 +22,7 @@ class Cause(NamedTuple):
 
 
 Fault = tuple[Cause, ...]  #: The calls behind a stale copy.
+view_numbers = itertools.count(1)  #: Those of the same memory are told apart by these.
 
 
 class Original:
@@ -91,8 +92,10 @@ class Copy:
 
     def name_of(self, form: "Form") -> Hashable:
         """Two views of the same memory are one object only if this is equal."""
-        usual = form if form.view is None else (self, form)
-        return self.names.get(form, usual) if self.names else usual
+        if self.names and form in self.names:
+            return self.names[form]
+        self.set_name(form, name := form if form.view is None else next(view_numbers))
+        return name
 
     def set_name(self, form: "Form", name: Hashable) -> None:
         if name is not form:
