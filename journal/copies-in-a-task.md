@@ -40,3 +40,8 @@ Seconds on four slots, before and after in turn, on a very busy machine (a load 
 | 24 of `use(row(a, i), a)`, 50 ms each | 0.91, 0.50, 0.47 | 2.39, 2.01, 2.07 |
 
 The calls of the last row run twice, and one at a time.
+The third row seems to be noise: 4,800 such steps alone took 1.54, 1.65 and 2.24 before, and 1.46, 2.45 and 1.68 after.
+
+## Not solved
+
+The memory of the script's pandas columns is not followed. Frames share it until one is written, so to follow it as an array's would refuse ordinary scripts.

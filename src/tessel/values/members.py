@@ -150,6 +150,11 @@ def identities(group: list[Any]) -> dict[int, Any]:
     return {WHOLE: group[0]} if is_bare(group) else numbered(_walk(group, None))
 
 
+def all_objects(group: list[Any]) -> list[Any]:
+    """Return a group's objects by number, as a decoder would have them."""
+    return _walk(group, None).objects
+
+
 def count_inside(root: Any) -> int:
     """Return how many numbers the first member of a group takes up."""
     return len(_walk([root], None).objects)

@@ -17,7 +17,7 @@ from tessel.values.errors import TaskMisuse
 from tessel.values.joins import Spot
 from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
-from tessel.values.members import decoded_identities, identities, mutable_objects
+from tessel.values.members import all_objects, decoded_identities, mutable_objects
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 from tessel.values.recorder import Handle
@@ -36,6 +36,12 @@ class Taken(NamedTuple):
     is_written: bool
     group: list[Any]
     objects: list[Any] | None  #: By number, or None if it was handed on without being stored.
+
+
+class BySpot(dict[Spot, Any]):
+    """A call's objects."""
+
+    hidden: set[Spot]  #: The arrays inside frames. Only a result's view of one makes them count.
 
 
 class Arguments(Decoder):
@@ -240,18 +246,24 @@ class Arguments(Decoder):
                 found.add(~at)
         return found
 
-    def by_spot(self, unseen: int) -> dict[Spot, Any]:
+    def by_spot(self, unseen: int) -> BySpot:
         """Return the objects that could have copies, but for those of one input."""
         shown = _inside(self._values(), [*self.borrowed, *(self._paths or ())])
         ids = {*map(id, shown), *map(id, self.objects[: self._own])}
         found = {(0, n): item for n, item in enumerate(self.objects) if id(item) in ids}
+        hidden = {}
         numbered = {id(k.group): k.numbered for k in self._kept.values() if type(k) is Loaded}
         for position, group in self._groups.items():
             if (where := ~(self._first + position)) != unseen and type(group[0]) not in ATOMS:
-                objects = self._taken.get(position) or numbered.get(id(group))
-                tagged = decoded_identities(group, objects) if objects else identities(group)
+                objects = self._taken.get(position) or numbered.get(id(group)) or all_objects(group)
+                tagged = decoded_identities(group, objects)
                 found |= {(where, tag): item for tag, item in tagged.items()}
-        return {spot: item for spot, item in found.items() if type(item) is not Handle}
+                for tag, item in () if codec.is_bare(group) else enumerate(objects):
+                    if type(item) is np.ndarray and tag not in tagged:
+                        hidden[where, tag] = item
+        every = BySpot({s: item for s, item in found.items() if type(item) is not Handle} | hidden)
+        every.hidden = set(hidden)
+        return every
 
     def live_values(self) -> list[Any]:
         return [self._groups[position] for position in self._taken if position >= self._written]

@@ -18,13 +18,14 @@ from tessel.values.members import mutable_objects
 from tessel.values.report import read_report
 from tessel.values.uses import Uses
 from tessel.values.windows import Extent
+from tessel.worker.arguments import BySpot
 from tessel.worker.storage import Inputs
 
 Objects = dict[Spot, Any]
 _SAMPLES = 8
 
 
-def choose(ticket: int, body: Body, inputs: Inputs, objects: Objects, marked: set[int]) -> Joins:
+def choose(ticket: int, body: Body, inputs: Inputs, objects: BySpot, marked: set[int]) -> Joins:
     """Return what the script has asked for, or else a guess. `marked` says where copies may be."""
     if ticket in body.starts:
         start = residue.decode_start(inputs.read(body.starts[ticket]))
@@ -36,7 +37,7 @@ def choose(ticket: int, body: Body, inputs: Inputs, objects: Objects, marked: se
     if body.remade and ticket in body.given.get(ticket, ()):
         first = read_report(Uses.load(inputs.read(ticket))[1]).joins  # Of its first run.
         return joins.decode(first).joins if first else Joins()
-    guess = _Guess(objects, marked)
+    guess = _Guess({spot: objects[spot] for spot in objects.keys() - objects.hidden}, marked)
     return likely if likely is not None and guess.allows(likely) else guess.joins()
 
 
