@@ -62,9 +62,9 @@ characters of its token, or after a run's first 20,000 draws, returns, as the co
 folder, and the second must start a job. A marker file would not be copied either. Comparing new folders with all stopped jobs by
 their bytes alone refused unrelated folders in the tests. So a copy is known only beside its source, or with its times.
 
-**`copied_folder_starts_new_job`.** `cp -r`, `rsync` and `tar` take a hidden file along, so there is now a marker. The watcher moves it
-into the folder within a second of the first update, and at the seal. That covers kills, Ctrl-C, stopped clusters and lost machines.
-Listings in the job hide it. Putting it there at each start would close that second, but litter the folders of jobs that update nothing.
+**`copied_folder_starts_new_job`.** `cp -r`, `rsync` and `tar` take a hidden file along, so there is now a marker. The observer moves it
+into the folder before the first update, and the seal takes it away if none stands. That covers kills, Ctrl-C, stopped clusters and lost machines.
+Listings in the job hide it. At first the watcher placed it, which left a second open. Putting it there at each start would litter the folders of jobs that update nothing.
 
 A script that ends by its own error cannot have one. It must leave the files that it leaves line by line, and the conformance cases
 compare those. The pair: the counter raises at 105, once under Tessel and once under the oracle. `diff -r` finds the two folders equal, so

@@ -13,6 +13,7 @@ its old answer. A first proof that this was a limit failed a model-run review: `
 | **Count a setting for the calls that may have read it** | Chosen. |
 
 "May have read" is any look-up in the task or by a program's `getenv`, or the name as a word in a program's arguments, its input, or any text that it opens.
+A static program's `getenv` passes no hook, so any name in its executable counts: a second model-run review found that missing.
 A text too large to search counts as having every name. The search only chooses what runs again. It serves the script's own programs too.
 
 On a busy machine, a program that only opens 10 MB took 4, 10 and 5 ms if that was binary and so not searched, and 52, 41 and 42 ms if it was text.

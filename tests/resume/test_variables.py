@@ -3,6 +3,7 @@
 import contextlib
 import py_compile
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -127,6 +128,16 @@ def test_only_the_call_that_read_a_changed_setting_runs_again(reader, run, tmp_p
     py_compile.compile(tmp_path / "tools/helper.py")
     assert run({"JOB_NAME": "warm"}) == ("warm", True, None)
     assert run({"JOB_NAME": "cold"}) == ("cold", False, None)
+
+
+@pytest.mark.parametrize("name", ['"JOB_NAME"', 'fgets(malloc(99), 99, fopen("name", "r"))'])
+def test_a_static_program_that_read_a_setting_runs_again(name, run, tmp_path):
+    source = f"#include <stdio.h>\n#include <stdlib.h>\nint main() {{ puts(getenv({name})); }}"
+    write_files(tmp_path, {"model.c": source, "model.sh": "./model", "name": "JOB_NAME"})
+    subprocess.check_call(["cc", "-static", "model.c", "-o", "model"], cwd=tmp_path)
+    assert run({"JOB_NAME": "warm"})[0] == "warm"
+    assert run({"JOB_NAME": "warm", "NSLOTS": "4"}) == ("warm", False, None)
+    assert run({"JOB_NAME": "cold"}) == ("cold", True, None)
 
 
 def test_a_setting_that_appears_counts_unless_it_is_waived(run, tmp_path):

@@ -246,9 +246,30 @@ void give_up(Log log, long error, const char *path) {
     }
 }
 
+/* Before the first update in the job's folder, the marker goes there. See `undo.flags`. */
+static __attribute__((noinline)) void place_marker(const char *path) {
+    char own[PATH_MAX + 32], marker[PATH_MAX] = "";
+    char *end = stpcpy(stpcpy(own, run_folder()), "/marker");
+    strcpy(end, "-place");
+    if (strstr(path, STORE_NAME) || RAW(readlinkat, AT_FDCWD, own, marker, sizeof marker - 1) <= 0 ||
+        strncmp(path, marker, strrchr(marker, '/') + 1 - marker))
+        return;
+    *end = 0;
+    int file = RAW(openat, AT_FDCWD, own, O_RDONLY | O_CLOEXEC);
+    RAW(fsync, file);
+    RAW(close, file);
+    if (!RAW(renameat2, AT_FDCWD, own, AT_FDCWD, marker, 0))
+        sync_folder_of(marker);
+    *end = '-';
+    RAW(unlinkat, AT_FDCWD, own, 0);
+}
+
 /* The record's address never changes. If it could not be written, that is of a stand-in. */
 Record *add_record(Log log, char kind, const char *path, Facts facts) {
     static Record unwritten;
+    if (log == LOG && (kind == OLD_SIZE || kind == OLD_FILE || kind == OLD_FOLDER || kind == ROWS ||
+                       (kind == MOVED && !strstr(facts.other, STORE_NAME))))
+        place_marker(path);
     size_t path_bytes = strlen(path), other_bytes = facts.other ? strlen(facts.other) : 0;
     uint32_t size = (sizeof(Record) + path_bytes + other_bytes + 1 + sizeof size + 7) & ~7;
     long error = head->gave_up ? -head->gave_up : reach(log, HEAD_BYTES);
@@ -336,6 +357,13 @@ void *slot_for(Key key, size_t bytes) {
 }
 
 /* For `observer.py`. */
+void tessel_log_expect_update(const char *path) {
+    if (take_log_lock()) {
+        place_marker(path);
+        give_log_lock();
+    }
+}
+
 long tessel_log_next_step(void) {
     if (!take_log_lock())
         return 0;

@@ -8,6 +8,8 @@
 #include "logins.h"
 #include "observer.h"
 
+#include <sys/mman.h>
+
 enum { READ_VARIABLE = 'V' }; /* An event. */
 enum { NAME_BYTES = 64, CHUNK_BYTES = 4096, MOST_BYTES = 64 << 20 };
 
@@ -89,6 +91,21 @@ void note_text(int file) {
     note_word(text, kept);
 }
 
+/* A static program's `getenv` passes no hook. Nothing parts Go's or Fortran's constants. */
+void note_constants(const char *path) {
+    struct stat status;
+    int file = RAW(openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
+    long image = RAW(fstat, file, &status) ?: RAW(mmap, 0, status.st_size, PROT_READ, MAP_PRIVATE, file, 0);
+    for (int at = 0; *SETTINGS[at]; at++) {
+        const char *name = SETTINGS[at] + 1;
+        if (image < 0 || memmem((char *)image, status.st_size, name, strlen(name)))
+            note_name(SETTINGS[at]);
+    }
+    if (image >= 0)
+        RAW(munmap, image, status.st_size);
+    RAW(close, file);
+}
+
 void expect_piped_text(void) { may_feed_programs = !is_program && is_viewing(); }
 
 /* A task may write a shell's commands to its input. */
@@ -100,14 +117,19 @@ void note_written(int file, const char *text, long size) {
     }
 }
 
-/* Python only asks for the status of a module whose bytecode it has. */
-void note_module(const Place *place) {
-    const char *suffix = is_program && place->side != OUTSIDE ? strrchr(place->path, '.') : NULL;
-    if (suffix && !strcmp(suffix, ".py") && S_ISREG(place->status.st_mode)) {
+void note_text_at(const Place *place) {
+    if (place->side != OUTSIDE && S_ISREG(place->status.st_mode)) {
         int file = RAW(openat, AT_FDCWD, place->path, O_RDONLY | O_CLOEXEC);
         note_text(file);
         RAW(close, file);
     }
+}
+
+/* Python only asks for the status of a module whose bytecode it has. */
+void note_module(const Place *place) {
+    const char *suffix = is_program && place->side != OUTSIDE ? strrchr(place->path, '.') : NULL;
+    if (suffix && !strcmp(suffix, ".py"))
+        note_text_at(place);
 }
 
 /* The script watches its own for reads. */

@@ -105,6 +105,11 @@ def expect(paths: Iterable[str]) -> None:
     _library.tessel_log_sync()
 
 
+def expect_update(path: str) -> None:
+    """An old file that was set aside is about to be replaced, which needs no record."""
+    _library.tessel_log_expect_update(os.fsencode(path))
+
+
 def set_mark(mark: int) -> None:
     """Give this thread's changes a mark of their own. With -1, they have the head's again."""
     _library.tessel_log_set_mark(ctypes.c_long(mark))

@@ -2,6 +2,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "logins.h"
 #include "observer.h"
 
 #include <link.h>
@@ -83,6 +84,7 @@ __attribute__((constructor)) static void before_main(int count, char **arguments
     if (setting) {
         const char *path = strchr(*setting, '=') + 1;
         drop_variable(setting);
+        note_constants(path);
         run_foreign(path, arguments);
     }
     int error = errno;

@@ -7,6 +7,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "logins.h"
 #include "observer.h"
 
 #if defined(__x86_64__) || defined(__aarch64__)
@@ -228,6 +229,8 @@ static bool answer(Thread *thread, Registers *registers, long *result) {
     Place place;
     if (!redirect(call, with, &place, result))
         return false;
+    if (call->action == OPENS && call->flags >= 0 && !(with[call->flags] & O_ACCMODE))
+        note_text_at(&place);
     thread->is_private = place.side == PRIVATE;
     thread->needs_bait =
         call->action == OPENS && call->flags >= 0 && needs_bait(&place, with[call->flags]);

@@ -295,12 +295,14 @@ class Disk:
             if exists(staged):
                 create(staged, path)
             return
+        if not (is_new := observer.is_new(old)):
+            observer.expect_update(path)
         if is_folder(staged) or not exists(staged):
             os.unlink(path)
         if exists(staged):
             os.rename(staged, path)
         del self._aside[path]
-        if observer.is_new(old):
+        if is_new:
             os.unlink(old)
         else:  # It is a before-image where it lies, and removing it would cost three syncs.
             self.run.note_spent(old)

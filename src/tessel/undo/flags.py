@@ -19,6 +19,7 @@ from tessel.undo.jobs import Index, Job, LoggedRun, short_digest
 from tessel.undo.rewinding import Rewound
 
 _UNPLACED = "marker"  # In a run's folder. Moving it out succeeds once, and never after `unmark`.
+_PLACE = "marker-place"  # A link there, by which `intercept/log.c` does so before an update.
 
 
 class Flag(NamedTuple):
@@ -59,6 +60,9 @@ def put_up(job: Job, index: Index) -> None:
     else:
         files.sync([job.directory])
     _remove_marker(job)
+    if index.is_resumable:
+        with suppress(OSError):  # Where there are no links, it is left to `mark`.
+            os.symlink(_marker(job), f"{index.logged()[-1].folder}/{_PLACE}")
 
 
 def mark(run: LoggedRun) -> None:
@@ -71,6 +75,14 @@ def mark(run: LoggedRun) -> None:
             if machines.is_same(job.identity, run.index.identity):
                 os.rename(unplaced, _marker(job))
                 files.sync([job.directory])
+
+
+def settle(run: LoggedRun) -> None:
+    """The run has ended. Its marker goes if all that it changed is back as it was."""
+    mark(run)
+    with suppress(OSError):
+        if not ((standing := run.index.standing()) and _has_updates(standing)):
+            unmark(run)
 
 
 def unmark(run: LoggedRun) -> None:

@@ -386,7 +386,7 @@ class Run:
             self._is_over = True
             survivors.end_others(self._logged)
             resuming.withdraw(self._logged, earlier, self._notify)
-            flags.mark(self._logged)
+            flags.settle(self._logged)
 
     def _sum_up(self) -> None:
         if self._removed:

@@ -104,7 +104,7 @@ def _seal(run: LoggedRun) -> None:
     index = Index.load(run.index.folder)
     if not index or index.id != run.index.id or index.is_finished:
         return
-    flags.mark(run)
+    flags.settle(run)
     tidying.sweep(run)
     seal = seals.make(run)
     if not index.is_resumable:

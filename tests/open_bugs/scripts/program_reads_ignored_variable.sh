@@ -1,7 +1,7 @@
 #: Proven limits
 #: A resume keeps a result that depends on a changed variable of [the login or allocation](jobs.md#the-environment-on-a-resume),
 #: if that is no setting, as a job's number is not, or if a shell, an interpreter or a static program read it by a name
-#: that none of its text has. The resume names the variable. Pass its value to the task.
+#: that it computes, or takes from an installed package. The resume names the variable. Pass its value to the task.
 #: Shows: FAULT: printed warm
 # See journal/limits/ignored-variables.md.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
