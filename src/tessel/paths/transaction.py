@@ -149,6 +149,8 @@ class Transaction:
             )
             doubts.save(self.run.folder)
             programs.install(self.run)
+            if not options.has_flags:
+                self.run.note_earlier_code()
         self.run.follow_draws(unwatched)
         self.draft = second_go.Draft(self._has_missed)
         untracked.listeners.append(self.run.exempt)

@@ -16,7 +16,6 @@ from tessel.undo import (
     machines,
     members,
     neighbours,
-    outside,
     resuming,
     stores,
     survivors,
@@ -74,7 +73,6 @@ def begin(
             raise
     if with_open_files:
         observer.adopt()
-        outside.note_early_libraries(logged)
     return run
 
 

@@ -126,6 +126,10 @@ class Run:
                         " with --keep. To do without it, repeat this call"
                     )
 
+    def note_earlier_code(self) -> None:
+        """The user's code may have run before this began."""
+        outside.note_early_libraries(self._logged)
+
     def exempt(self, path: str) -> None:
         """Stop tracking a path, and all below it."""
         with observer.paused():
