@@ -203,7 +203,8 @@ class Planner:
         inputs = spans(graph.edges.version, tasks.edges, members)
         arguments = spans(graph.arguments.data, tasks.arguments, members)
         counts = [end - ticket - 1 for ticket, end in zip(tickets, ends, strict=True)]
-        calls = list(map(Call, gather(kind, members), tickets, counts, arguments, inputs))
+        kinds, fingerprints = gather(kind, members), gather(tasks.fingerprint, members)
+        calls = list(map(Call, kinds, tickets, counts, arguments, inputs, fingerprints))
         # Each version's references from outside the unit. A ticket always has one.
         made = list(chain.from_iterable(map(range, tickets, ends)))
         outside = dict(zip(made, gather(graph.versions.references, made), strict=True))

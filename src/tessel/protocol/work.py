@@ -79,6 +79,7 @@ class Call(Record):
     count: int  #: Of its outputs.
     arguments: bytes
     inputs: list[int]
+    fingerprint: int = 0
 
     @property
     def outputs(self) -> range:

@@ -359,14 +359,15 @@ class Caller:
             self._waiter.aliases.defaults.catch_up(search.entered.values())
             self._waiter.entries.before_copy(search.entered.values())
             if not (search.met_future or search.trapped):
-                return make_future(self._link.put(encode([value])))
+                return make_future(self._link.put(encode([value], origin=0)))
             # Some of it may be on the cluster already, so a task puts it together.
             ticket, _, _ = self._way(self._identity, self._sites.find(caller, "put"))((value,), {})
             self._helpers += 1
             snapshot = make_future(ticket + 1)
             self._output.after_call()
             if self._waiter.aliases.gave_twins(ticket):  # A sync makes them one.
-                return make_future(self._link.put(encode([self._waiter.sync(value, paths=False)])))
+                value = self._waiter.sync(value, paths=False)
+                return make_future(self._link.put(encode([value], origin=0)))
             return snapshot
 
     def assign(self, array: Any, index: Any, value: Future, caller: FrameType) -> bool:

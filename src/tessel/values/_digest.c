@@ -92,6 +92,8 @@ static int mix_entries(PyObject *table, uint64_t *hash) {
     return 0;
 }
 
+static PyObject *NUMPY_NAN, *MATH_NAN;
+
 static int mix_other(PyObject *item, uint64_t *hash) {
     PyObject *stand_in = look_up(stand_ins, item);
     Py_buffer view;
@@ -118,6 +120,9 @@ static int mix_item(PyObject *item, void *hash) {
         word = PyObject_Hash(item) ^ PyObject_Length(item); /* "ab" hashes as "\u6261" does. */
     } else if (PyFloat_CheckExact(item)) {
         memcpy(&word, &((PyFloatObject *)item)->ob_fval, sizeof word);
+        if (item == NUMPY_NAN || item == MATH_NAN) { /* No table holds another NaN. */
+            mix(hash, 1 + (item == MATH_NAN));
+        }
     } else if (PyLong_CheckExact(item)) {
         int overflow;
         word = PyLong_AsLongLongAndOverflow(item, &overflow);
@@ -353,6 +358,9 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.values._digest",
                                  functions};
 
 PyMODINIT_FUNC PyInit__digest(void) {
+    if (!(NUMPY_NAN = import_from("numpy", "nan")) || !(MATH_NAN = import_from("math", "nan"))) {
+        return NULL;
+    }
     refresh_name = PyUnicode_InternFromString("refresh");
     holds_name = PyUnicode_InternFromString("holds");
     PyObject *module = refresh_name && holds_name ? PyModule_Create(&definition) : NULL;

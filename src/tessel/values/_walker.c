@@ -27,20 +27,29 @@ typedef struct {
 
 static PyObject *NO_ITEMS, *NO_ENTRIES;
 static PyObject *ATOMS, *SEEN, *INPUT, *ATOM_TUPLE, *Ref;
-static PyObject *NUMPY_NAN, *MATH_NAN, *singled_out;
+static PyObject *singled_out;
 static PyObject *HANDLERS_NAME, *SUBSTITUTE_NAME, *REFUSE_CYCLE_NAME;
 
 static int is_container(PyObject *value) {
     return PyDict_CheckExact(value) || PyList_CheckExact(value) || PyTuple_CheckExact(value);
 }
 
+static int is_singled_out(PyObject *value) {
+    PyObject *key = PyDict_GET_SIZE(singled_out) ? PyLong_FromVoidPtr(value) : NULL;
+    int is_found = key != NULL && PyDict_GetItem(singled_out, key) != NULL;
+    Py_XDECREF(key);
+    return is_found;
+}
+
 static int is_atom(PyObject *value) {
-    /* These travel by name, since `is`, `in` and sets tell them from other NaNs. */
-    if (value == NUMPY_NAN || value == MATH_NAN) {
-        return 0;
+    /* A NaN travels by name, since `in`, `==` and sets tell it from any other. */
+    if (PyFloat_CheckExact(value)) {
+        return !isnan(PyFloat_AS_DOUBLE(value));
     }
-    if (PyDict_GET_SIZE(singled_out) && PyUnicode_CheckExact(value) &&
-        PyDict_GetItem(singled_out, value) == value) {
+    if (PyComplex_CheckExact(value)) {
+        return !isnan(PyComplex_RealAsDouble(value)) && !isnan(PyComplex_ImagAsDouble(value));
+    }
+    if (is_singled_out(value)) {
         return 0;
     }
     for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(ATOMS); at++) {
@@ -130,7 +139,7 @@ static PyObject *input_node(Walker *self, PyObject *ref) {
 }
 
 static PyObject *contents_node(Walker *self, PyObject *value, PyObject *key) {
-    if (is_flat(value)) {
+    if (is_flat(value) && !is_singled_out(value)) {
         if (PyTuple_CheckExact(value)) {
             return PyTuple_Pack(2, ATOM_TUPLE, value);
         }
@@ -403,7 +412,6 @@ PyMODINIT_FUNC PyInit__walker(void) {
         !(INPUT = import_from("tessel.values.nodes", "INPUT")) ||
         !(ATOM_TUPLE = import_from("tessel.values.nodes", "ATOM_TUPLE")) ||
         !(Ref = import_from("tessel.values.marks", "Ref")) ||
-        !(NUMPY_NAN = import_from("numpy", "nan")) || !(MATH_NAN = import_from("math", "nan")) ||
         !(HANDLERS_NAME = PyUnicode_InternFromString("_handlers")) ||
         !(SUBSTITUTE_NAME = PyUnicode_InternFromString("_substitute")) ||
         !(REFUSE_CYCLE_NAME = PyUnicode_InternFromString("_refuse_cycle"))) {

@@ -20,10 +20,21 @@ from types import FunctionType
 from typing import Any, Protocol
 
 from tessel.protocol.work import Kind
-from tessel.values import builtin, caches, codec, definitions, hooks, nodes, process, reach
+from tessel.values import (
+    builtin,
+    caches,
+    codec,
+    definitions,
+    hooks,
+    immutables,
+    literals,
+    nodes,
+    process,
+    reach,
+)
 from tessel.values._marshal import dumps_within
 from tessel.values._walker import is_flat
-from tessel.values.arrays import INLINE_BYTES
+from tessel.values.arrays import INLINE_BYTES, pack
 from tessel.values.catalog import catalog
 from tessel.values.encoder import Encoder, Refer
 from tessel.values.errors import CannotTravel
@@ -156,8 +167,12 @@ class PackedTask:
         ) -> int:
             nonlocal heavy_calls
             before()
+            if literals.is_pickling and not program.is_current():
+                program.select(program.refresh())  # It notes the globals.
             is_current = program.is_current
-            if may_be_bare and not kwargs and is_flat(args):
+            if literals.is_pickling and literals.marks_for_call(args, kwargs):
+                pass  # Only handlers can keep those shared.
+            elif may_be_bare and not kwargs and is_flat(args):
                 # A first call must look like any other, or it would be new wherever it moved.
                 if not (is_ready := is_current()):
                     is_ready = program.select(program.refresh()) is None
@@ -208,19 +223,26 @@ class PackedTask:
         """
         program = self.program
         state = None if program.is_current() else program.refresh()
+        has_named = False  # A NaN that a library makes anew for each pickle never has a name.
         while True:
             found, refer, met = program.reach, self.packer.refer, [*args, *kwargs.values()]
             if keyed := found.dynamic and caches.keyed_by_objects(found.dynamic.values()):
                 refer = functools.partial(_noting, met, refer)
+            marks = literals.marks_for_call(args, kwargs) if literals.is_pickling else _EMPTY
             encoder = TableEncoder(refer, skips_containers)
             bound = starmap(definitions.read, found.dynamic.values()) if found.dynamic else ()
             try:
-                call = encoder.call(writes, bound, self.function, args, kwargs, known, files)
+                with literals.singling_out(marks):
+                    call = encoder.call(writes, bound, self.function, args, kwargs, known, files)
             except CannotTravel as error:
                 self._strand_or_raise(program, error, encoder.parts, writes, args, kwargs)
                 continue
             except RecursionError:
                 raise CannotTravel(codec.TOO_DEEP, f"an argument of {program.name}") from None
+            if encoder.unnamed and not has_named:
+                immutables.give(encoder.unnamed, _origin_of_nans(encoder, call))
+                has_named = True
+                continue
             if keyed:
                 ids = [*map(id, met), *map(id, encoder.objects)]
                 ids += (key for item in met for key in hooks.version_mates(item))
@@ -331,6 +353,17 @@ class PackedTask:
 def _noting(met: list[Any], refer: Refer, item: Any) -> Any:
     met.append(item)
     return refer(item)
+
+
+def _origin_of_nans(encoder: TableEncoder, call: list[Any]) -> int:
+    """Take only the values that hold them, so that an edit of the rest changes no later call."""
+    groups, bound, function, positional, keywords = call[:5]
+    parts = map(codec.dumps, [*groups, *bound, function, *positional, *(keywords or {}).values()])
+    checksums = [codec.checksum(part) for part in parts if immutables.UNNAMED in part]
+    for _, node, held in encoder.outermost:  # Datasets may differ only in their arrays.
+        if immutables.UNNAMED in codec.dumps(node):
+            checksums += (codec.checksum(pack(encoder.arrays[at][1])[1]) for at in held)
+    return codec.checksum(codec.dumps(checksums))
 
 
 def _dumps_if_inline(call: list[Any]) -> bytes | None:

@@ -15,11 +15,11 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from tessel.values import _marshal, arrays, hooks, literals, nodes, sheaves
+from tessel.values import _marshal, arrays, hooks, immutables, literals, nodes, sheaves
 from tessel.values._walker import is_flat
 from tessel.values.catalog import catalog
 from tessel.values.decoder import Decoder, overwrite
-from tessel.values.encoder import Encoder, Refer
+from tessel.values.encoder import ContentEncoder, Encoder, Refer
 from tessel.values.errors import CannotTravel
 from tessel.values.nodes import ATOMS
 
@@ -192,11 +192,22 @@ def decode_array(data: Buffer) -> np.ndarray:
     return array.copy() if view.readonly or len(view) < _MAPPED_BYTES else array
 
 
-def encode(group: Sequence[Any], refer: Refer | None = None) -> list[Buffer]:
+def named_encoding(group: Sequence[Any], refer: Refer | None, origin: int | None) -> Encoding:
+    """Encode a group. With an `origin`, its NaNs get names first; see `immutables`."""
+    encoding = Encoding(group, refer)
+    if origin is None or not encoding.encoder.unnamed:
+        return encoding
+    immutables.give(encoding.encoder.unnamed, origin)
+    return Encoding(group, refer)
+
+
+def encode(
+    group: Sequence[Any], refer: Refer | None = None, *, origin: int | None = None
+) -> list[Buffer]:
     """Return the pieces of a group's stored form. They may be views of its arrays."""
     if pieces := encode_simple(group):
         return pieces
-    encoding = Encoding(group, refer)
+    encoding = named_encoding(group, refer, origin)
     if not hooks.in_worker:
         for key in encoding.encoder.found:
             catalog.make_portable(key, supplied=True)
@@ -277,6 +288,7 @@ def _is_constant(node: nodes.Node) -> bool:
     return (
         tag in _CONSTANT_TAGS
         or node in nodes.NANS
+        or (tag == nodes.CONSTANT and node[1] == immutables.FIND)
         or (tag == nodes.TUPLE and all(map(_is_constant, node[1])))
     )
 
@@ -298,5 +310,5 @@ def fingerprint(
     value: Any, refer: Refer | None = None, block_hash: Callable[[Any], int] = checksum
 ) -> int:
     """Return a hash of a value's contents that is the same in every process."""
-    encoding = Encoding([value], refer, views=False)
+    encoding = Encoding([value], views=False, encoder=ContentEncoder(refer))
     return checksum(dumps((encoding.tree, list(map(block_hash, encoding.buffers)))))

@@ -11,6 +11,7 @@ import decimal
 import enum
 import fractions
 import marshal
+import math
 import pathlib
 import re
 import types
@@ -27,6 +28,7 @@ from tessel.values import (
     blanks,
     definitions,
     hooks,
+    immutables,
     literals,
     nodes,
     patches,
@@ -77,8 +79,14 @@ class _Handlers(dict[type, "Handler"]):
 class Encoder(Walker):
     """Walks values one after another. Call `tabulate` at the end if it met any arrays."""
 
-    __slots__ = ()
+    __slots__ = ("_unnamed",)
     _handlers = _Handlers()
+    _name_of = staticmethod(immutables.of)
+
+    @property
+    def unnamed(self) -> list[Any]:
+        """The NaNs that it has met, and that have no name."""
+        return getattr(self, "_unnamed", [])
 
     def each(
         self, values: Iterable[Any], label: Callable[[int], str] = "[{}]".format
@@ -122,13 +130,16 @@ class Encoder(Walker):
         raise CannotTravel(f"it is a {type(value).__qualname__} that is made from itself")
 
     def _substitute(self, value: Any, mark: Any) -> Node:
-        if type(mark) is literals.Constant:
-            copy = value if type(value) is str else self._tuple(value, id(value))
-            return nodes.CONSTANT, self.node(mark.find), [copy]
         node = self.node(mark)
         self.numbers[id(value)] = self.numbers[id(mark)]
         self.sealed.append((range(0), value))  # Keeps its id in use.
         return node
+
+    def _if_shared(self, copy: Node, key: int) -> Node:
+        """Say how to find the original, if this stands for one that is singled out."""
+        if (mark := literals.singled_out.get(key)) is None:
+            return copy
+        return nodes.CONSTANT, self.node(mark.find), [copy, *mark.clues]
 
     def _bare(self, mark: _Bare, key: int) -> Node:
         return self._object(mark, key, unabridged.reduce_librarys(mark.value))
@@ -154,7 +165,7 @@ class Encoder(Walker):
         return node
 
     def _tuple(self, value: tuple[Any, ...], key: int) -> Node:
-        return nodes.TUPLE, self.each(value)
+        return self._if_shared((nodes.TUPLE, self.each(value)), key)
 
     def _list(self, value: list[Any], key: int) -> Node:
         self.number(value, key)
@@ -172,11 +183,21 @@ class Encoder(Walker):
         items = in_order(value)
         return tag, self.each(items, lambda _: "{...}"), *sets.table_of(value, items)
 
-    def _nan(self, value: float, key: int) -> Node:
-        return nodes.NANS[value is np.nan]
+    def _nan(self, value: complex, key: int) -> Node:
+        return immutables.IMPORTED_NANS.get(key) or self._if_nan(value, value)
+
+    def _if_nan(self, value: Any, copy: Node) -> Node:
+        """Add its name to a value's node, if it needs one."""
+        if not immutables.is_nan(value):
+            return copy
+        if (name := self._name_of(value)) is None:
+            self._unnamed = self.unnamed
+            self._unnamed.append(value)
+        return immutables.node(name, copy)
 
     def _scalar(self, value: np.generic, key: int) -> Node:
-        return nodes.SCALAR, value.dtype.char, value.item()
+        node = nodes.SCALAR, value.dtype.char, (item := value.item())
+        return self._if_nan(value, node) if math.isnan(item) else node
 
     def _dtype(self, dtype: np.dtype) -> Node:
         if dtype.metadata is None and dtype.kind in "biufcSUmM":
@@ -277,7 +298,8 @@ class Encoder(Walker):
         if any(part is not None for part in reduction[2:]):
             # A new key each time: how equal constants are shared must not show in the bytes.
             return self._object(reduction, id(reduction), reduction)
-        return nodes.CONSTANT, self.node(reduction[0]), self.each(reduction[1], lambda _: "")
+        node = nodes.CONSTANT, self.node(reduction[0]), self.each(reduction[1], lambda _: "")
+        return self._if_shared(self._if_nan(value, node), key)
 
     def _named(self, value: Any, name: str) -> Node:
         if found := find_import(value, name):
@@ -332,6 +354,13 @@ class Encoder(Walker):
         places = {name: definitions.read(value, name) for name in definitions.place_names(value)}
         places.pop("__code__", None)
         return self._object(value, key, (maker, arguments, places, None, None, definitions.fill))
+
+
+class ContentEncoder(Encoder):
+    """Leaves out the names of NaNs."""
+
+    __slots__ = ()
+    _name_of = staticmethod(lambda value: None)
 
 
 def can_travel(value: Any, is_known: Callable[[Any], bool] = lambda part: False) -> bool:
@@ -406,8 +435,8 @@ def _remember_import(value: Any, name: tuple[str, str]) -> Node:
 _imported: dict[int, tuple[Node, Any]] = {}
 Handler = Callable[[Encoder, Any, int], Node]
 _USUAL: dict[type, Handler] = {
-    float: Encoder._nan,  # The walker takes all others for atoms.
-    str: lambda encoder, value, key: value,  # Likewise; see `literals.singled_out`.
+    **dict.fromkeys([float, complex], Encoder._nan),  # The walker takes all others for atoms.
+    str: Encoder._if_shared,  # Likewise.
     tuple: Encoder._tuple,
     list: Encoder._list,
     dict: Encoder._dict,

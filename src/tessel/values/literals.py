@@ -1,35 +1,56 @@
-"""Strings and tuples that a task took from its code or arguments, if the script pickles.
+"""Strings, tuples and dates keep their identity, if the script pickles or uses `is`.
 
 Line by line, every call returns the very same string, and a pickle stores it once. A decoded result
 has its own copy, which would change the pickle's bytes. So each copy is swapped for one original.
 
 Python shares equal strings that look like names, so the text tells which to swap. A tuple or
 another string is shared only if it *is* a constant, a global or an argument, which the worker sees,
-and says in the result.
+and says in the result. One that the task has made gets a name; see `immutables`.
 """
 
 import ast
 import contextlib
+import datetime
 import itertools
 import marshal
 import sys
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
 from types import CodeType
 from typing import Any, NamedTuple, TypeVar
 
 from tessel.cpython.instances import own_dict
+from tessel.values import immutables
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 
 T = TypeVar("T")
+Given = dict[tuple[bytes, int], Any]
+_DATES = datetime.date, datetime.datetime, datetime.time, datetime.timedelta
 _known: dict[str, str] = {}
-_tuples: dict[bytes, Any] = {}  # The originals.
 _constants: dict[int, Any] = {}  # In a worker, by id.
-_MOST_PARTS = 256  # Of one call's arguments.
-_globals: dict[str, str] = {}
-_given: dict[bytes, Any] = {}  # The arguments of the call whose result is being encoded or decoded.
-singled_out: dict[str, str] = {}  #: Strings that an encoder is to ask `refer` about.
-is_pickling = False  #: Whether the script does so.
+_MOST_PARTS = 256  # Of one call's arguments, or its outputs.
+_NO_CONTEXT = contextlib.nullcontext()
+_globals: dict[bytes, Any] = {}  # The originals.
+_given: Given = {}  # The arguments of the call whose result is being decoded.
+_tied: Given = {}  # What the running call holds twice.
+singled_out: dict[int, "Constant"] = {}  #: By id, for the encoder.
+is_pickling = False  #: Whether the script does so, or compares values by `is`.
+
+
+def tests_identity(tree: ast.Module) -> bool:
+    def is_value(node: ast.expr) -> bool:
+        match node:
+            case ast.Constant() | ast.Call(ast.Name("type")):
+                return False
+        return True
+
+    return any(
+        isinstance(node, ast.Compare)
+        and isinstance(node.ops[0], ast.Is | ast.IsNot)
+        and all(map(is_value, [node.left, *node.comparators]))
+        for node in ast.walk(tree)
+    )
 
 
 def note(tree: ast.Module) -> None:
@@ -64,85 +85,120 @@ def _stored(node: ast.AST) -> Iterator[str]:
 class Constant(NamedTuple):
     """Stands for such a value while it is encoded."""
 
-    find: Callable[[Any], Any]  #: The original, given a copy.
+    find: Callable[..., Any]  #: The original, given a copy and the clues.
+    clues: tuple[bytes | int, ...] = ()
 
 
-def note_global(value: Any) -> None:
-    if type(value) is str and len(value) > 1:
-        _globals.setdefault(value, value)
+def note_global(value: T) -> T:
+    """Return the one object that stands for a global's value, and for all that equal it."""
+    return _globals.setdefault(_key(value), value) if _is_followed(value) else value
 
 
-def among(
-    args: Any, kwargs: dict[str, Any], behind: Callable[[Any], Any] = lambda item: ()
-) -> dict[bytes, Any]:
-    """Return the first strings and tuples in a call's arguments, by their contents.
+def _is_followed(item: Any) -> bool:
+    if (cls := type(item)) is str:
+        return len(item) > 1
+    return bool(item) and _is_literal(item) if cls is tuple else cls in _DATES
 
-    `behind` returns what a future may hold.
-    """
-    reached, found = [*args, *kwargs.values()], dict[bytes, Any]()
+
+def _inside(values: Iterable[Any], behind: Callable[[Any], Any] = lambda item: ()) -> list[Any]:
+    """Return the strings, tuples and dates among the first parts of these values."""
+    reached = [*values]
     for item in reached:
         cls = type(item)
-        if (cls is str and len(item) > 1) or (cls is tuple and _is_literal(item)):
-            found.setdefault(_key(item), item)
         parts = item if cls in (list, tuple) else behind(item)
         if cls is dict:
             parts = itertools.chain(item.values(), item)
         elif cls not in ATOMS and is_user_class(cls):
             parts = (own_dict(item) or {}).values()
         reached += itertools.islice(parts, max(0, _MOST_PARTS - len(reached)))
+    return [*filter(_is_followed, reached)]
+
+
+def among(
+    args: Any, kwargs: dict[str, Any], behind: Callable[[Any], Any] = lambda item: ()
+) -> Given:
+    """Return those in a call's arguments, by content and by how many equal ones come first.
+
+    `behind` returns what a future may hold.
+    """
+    found, equals = {}, Counter[bytes]()
+    for item in {id(each): each for each in _inside([*args, *kwargs.values()], behind)}.values():
+        found[key := _key(item), equals[key]] = item
+        equals[key] += 1
     return found
 
 
-def is_lent(item: Any, given: dict[bytes, Any]) -> bool:
-    """Say whether a result is a string that is a global, or was given to its call."""
-    return type(item) is str and any(item is e for e in (_globals.get(item), *given.values()))
+def marks_for_call(args: Any, kwargs: dict[str, Any]) -> dict[int, Constant]:
+    """Single out those that a call holds twice, or that a task's code has as a global."""
+    found = _inside([*args, *kwargs.values()])
+    twice = (key for key, count in Counter(map(id, found)).items() if count > 1)
+    marks = {key: Constant(tied, (number,)) for number, key in enumerate(twice)}
+    return marks | {id(e): Constant(original) for e in found if _globals.get(_key(e)) is e}
+
+
+def marks_for_outputs(groups: list[list[Any]], given: Given, origin: int) -> dict[int, Constant]:
+    """Single out what a task had from its code and its arguments, and name what it has made."""
+    _tied.clear()
+    kept = [*_globals.values(), *(each for each in _constants.values() if type(each) is tuple)]
+    marks = dict.fromkeys(map(id, kept), Constant(original))
+    marks |= {id(each): Constant(argument, (rank,)) for (_, rank), each in given.items()}
+    found = _inside(groups)
+    immutables.give((e for e in found if id(e) not in marks and id(e) not in _constants), origin)
+    names = ((id(each), immutables.of(each)) for each in (*found, *given.values()))
+    return marks | {key: Constant(named, (name,)) for key, name in names if name}
 
 
 @contextlib.contextmanager
-def of_call(given: dict[bytes, Any], *, is_encoding: bool) -> Iterator[None]:
-    """Return a context for the result of a call that was given these."""
-    _given.update(given)
-    if is_encoding:
-        singled_out.update(_globals | {each: each for each in given.values() if type(each) is str})
+def _filled(table: dict[T, Any], entries: dict[T, Any]) -> Iterator[None]:
+    table.update(entries)
     try:
         yield
     finally:
-        _given.clear()
-        singled_out.clear()
+        table.clear()
+
+
+def singling_out(marks: dict[int, Constant]) -> contextlib.AbstractContextManager[None]:
+    """Return a context in which to encode."""
+    return _filled(singled_out, marks) if marks else _NO_CONTEXT
+
+
+def of_call(given: Given) -> contextlib.AbstractContextManager[None]:
+    """Return a context in which to decode the result of a call that was given these."""
+    return _filled(_given, given)
 
 
 def note_constant(item: Any) -> None:
     """Take a global's value, or code with the constants in it."""
-    if type(item) is tuple and _is_literal(item):
+    if type(item) is str or (type(item) is tuple and _is_literal(item)):
         _constants[id(item)] = item
     for part in item.co_consts if type(item) is CodeType else item if type(item) is tuple else ():
         note_constant(part)
 
 
 def _is_literal(item: Any) -> bool:
-    return type(item) in ATOMS or (type(item) is tuple and all(map(_is_literal, item)))
+    if type(item) is tuple:
+        return all(map(_is_literal, item))
+    return type(item) in ATOMS and not immutables.is_nan(item)
 
 
 def _key(value: Any) -> bytes:
-    return marshal.dumps(value, MARSHAL_VERSION)
+    return repr(value).encode() if type(value) in _DATES else marshal.dumps(value, MARSHAL_VERSION)
 
 
-def refer(item: Any) -> Constant | None:
-    if type(item) in (str, tuple) and any(item is each for each in _given.values()):
-        return Constant(argument)
-    return Constant(original) if type(item) is str or id(item) in _constants else None
+def named(value: Any, name: bytes) -> Any:
+    return immutables.find(name, value)
 
 
-def argument(value: Any) -> Any:
-    return _given.get(_key(value), value)
+def tied(value: Any, number: int) -> Any:
+    return _tied.setdefault((_key(value), number), value)
+
+
+def argument(value: Any, rank: int = 0) -> Any:
+    return _given.get((_key(value), rank), value)
 
 
 def original(value: Any) -> Any:
-    if type(value) is str:
-        return _globals.setdefault(value, value)
-    value = _tuples.setdefault(_key(value), value)
-    _constants[id(value)] = value  # A task may return it in turn.
-    return value
+    return _globals.setdefault(_key(value), value)
 
 
 def shared(tree: T) -> T:

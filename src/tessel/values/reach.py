@@ -455,12 +455,12 @@ def _encode_place(place: PlaceKey, value: Any) -> tuple[bytes | None, list[str]]
         sent = value
         if place[1] == "_value2member_map_":  # It also caches combinations of flags.
             sent = {key: m for key, m in value.items() if m._name_ in type(m).__members__}
-        _encoded[place] = value, _encode(sent)
+        _encoded[place] = value, _encode(sent, codec.checksum(codec.dumps(place)))
     return _encoded[place][1]
 
 
-def _encode(value: Any) -> tuple[bytes, list[str]]:
-    encoding = codec.Encoding([value])
+def _encode(value: Any, origin: int | None = None) -> tuple[bytes, list[str]]:
+    encoding = codec.named_encoding([value], None, origin)
     return b"".join(encoding.pieces()), encoding.encoder.found
 
 

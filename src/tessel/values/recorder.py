@@ -24,7 +24,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tessel.protocol.work import SHEAF_BYTES
-from tessel.values import arrays, codec, hooks
+from tessel.values import arrays, codec, hooks, immutables
 from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
 from tessel.values.errors import TaskMisuse, misuse
@@ -101,7 +101,7 @@ class Recording:
     def finish(self, shared: Iterable[int]) -> Log:
         """Return the log. `shared` has the slots of the offered objects that are others' too."""
         for group, slots, data in list(self._logged.values()):
-            if not _is_joined(pieces := codec.encode(group), data):
+            if not _is_joined(pieces := codec.encode(group, origin=immutables.running), data):
                 self._steps.append(("refresh", [self._value(group, slots, b"".join(pieces))], {}))
         if self._unused:
             raise _look(f"reads {next(iter(self._unused.values()))}")
@@ -132,7 +132,7 @@ class Recording:
         group = inside if inside and inside[0] is value else [value, *inside]
         slots: list[int | None] = [None] * (len(group) - len(inside))
         slots += [self._slots.setdefault(id(item), len(self._slots)) for item in inside]
-        data = b"".join(codec.encode(group))
+        data = b"".join(codec.encode(group, origin=immutables.running))
         hooks.set_aside(len(data) * (1 if id(value) in self._logged else 2))  # The operand stays.
         if inside:
             self._kept += inside

@@ -36,6 +36,7 @@ from tessel.values import (
     errors,
     finalizers,
     hooks,
+    immutables,
     joins,
     literals,
     properties,
@@ -54,6 +55,7 @@ from tessel.worker.arguments import Arguments, JoinedArguments
 from tessel.worker.defaults import Defaults
 from tessel.worker.files.read_once import READ_ONCE, orders_for
 from tessel.worker.files.sandbox import Sandbox
+from tessel.worker.nans import HandedNans
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
 from tessel.worker.residue import Residue
@@ -91,12 +93,14 @@ class Executor:
         self._view, self._view_state = self._sandbox.view, self._sandbox.view.table.state
         self._undeclared = self._sandbox.undeclared
         self._sharing = Sharing(self._versions)
+        self._nans = HandedNans()
         self._defaults = Defaults(self._versions)
         self._reports: dict[int, TaskReport] = {}  # Of the running unit, by ticket.
         self._outputs: Outputs
         self._unit: tuple[Body, Inputs]
         self._has_copies = False  # Whether the running task can reach objects that may have some.
-        self._literals: dict[bytes, Any] = {}  # Among the running call's arguments.
+        self._literals: literals.Given = {}  # Among the running call's arguments.
+        self._marks: dict[int, literals.Constant] = {}  # For its outputs.
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
         self._guest = Guest(self._view.enter_directory, self._discard)
@@ -204,6 +208,9 @@ class Executor:
         self._arguments = None
         self._stored = 0  # How many of its outputs.
         self._ticket, self._is_followed, self._running = call.ticket, False, call
+        immutables.running, self._marks = call.fingerprint, {}
+        if immutables.counts and not self._versions.has_live:
+            immutables.forget()
         failed = False
         try:
             self._attempt(call)
@@ -294,10 +301,8 @@ class Executor:
         if self._in_sandbox or self._view_state[0]:
             self._leave_sandbox(call, failed=False)
             self._undeclared.refuse_changed_input(call.outputs[result is None :])
-        if type(result) in ATOMS and not (
-            literals.is_pickling and literals.is_lent(result, self._literals)
-        ):
-            self._add(call.ticket + 1, codec.encode([result]))
+        if type(result) in ATOMS and not (literals.is_pickling and type(result) is str):
+            self._add(call.ticket + 1, codec.encode([result], origin=call.fingerprint))
         else:
             self._store(call, program, [[result]], None)
 
@@ -480,6 +485,8 @@ class Executor:
         if groups and program.results and type(groups[0][0]) is recorder.Handle:
             recorder.note_returned(groups[0][0])
         finished = [self._written(group, at, matching) for at, group in enumerate(groups, 1)]
+        if literals.is_pickling:
+            self._marks = literals.marks_for_outputs(groups, self._literals, call.fingerprint)
         for index, group in enumerate(finished):
             version = call.ticket + 1 + index
             if self._residue.is_compared:
@@ -487,6 +494,8 @@ class Executor:
             try:
                 if apart or self._has_scratch or not self._versions.hand_on(version, group):
                     self._store_one(version, group, shared=version in self._versions.marked)
+                elif self._versions.stays_live(version):
+                    self._nans.name(group, call.fingerprint)
             except CannotTravel as error:
                 what = "the result" if index < program.results else "a written argument"
                 raise error.within(f"in task {program.name}, {what}") from None
@@ -498,7 +507,7 @@ class Executor:
         self._versions.marked.update(call.ticket + 1 + index for index in holders)
 
     def _store_one(self, version: int, group: list[Any], *, shared: bool) -> None:
-        needs_tree = shared or (literals.is_pickling and literals.is_lent(group[0], self._literals))
+        needs_tree = shared or id(group[0]) in self._marks
         pieces = None if needs_tree else codec.encode_simple(group)
         if pieces is None:
             pieces = self._encode(group).pieces(shared=shared)
@@ -508,11 +517,8 @@ class Executor:
             self._add(version, pieces)
 
     def _encode(self, group: list[Any]) -> codec.Encoding:
-        if literals.is_pickling:
-            with literals.of_call(self._literals, is_encoding=True):
-                encoding = codec.Encoding(group, literals.refer)
-        else:
-            encoding = codec.Encoding(group)
+        with literals.singling_out(self._marks):
+            encoding = codec.named_encoding(group, None, immutables.running)
         if self._has_scratch:
             self._sandbox.search(encoding)
         return encoding

@@ -155,8 +155,8 @@ class Program:
     def _add(self, key: str, name: str, data: bytes | None) -> None:
         owner, value = catalog.get(key), ABSENT if data is None else _static_value(key, name, data)
         value = value.code if type(value) is Body else value
+        value = literals.note_global(value)
         literals.note_constant(value)
-        literals.note_global(value)
         definitions.write(owner, name, value)
         self._static.append((owner, name, value))
         if type(owner) is Namespace and value is not ABSENT:

@@ -5,6 +5,7 @@ is encoded, so that each reader can have it as it was. A decoded input is kept f
 as long as every task leaves it unchanged and keeps no part of it.
 """
 
+import bisect
 import itertools
 import marshal
 from collections import Counter
@@ -77,7 +78,7 @@ class Versions:
         self.unstored, self._inputs, self._outputs = unstored, inputs, outputs
         self._kept_before, self._kept = self._kept, {}
         self._live, self._local = {}, {}
-        self._unit += 1
+        self._unit, self._calls = self._unit + 1, calls
         self.marked.clear()
         later = itertools.islice(calls, 1, None)
         self._readers = Counter(itertools.chain.from_iterable(call.inputs for call in later))
@@ -115,8 +116,11 @@ class Versions:
         self._local[version] = b"".join(self._pieces(version, group))
 
     def _pieces(self, version: int, group: list[Any]) -> list[codec.Buffer]:
-        is_marked = version in self.marked
-        return codec.Encoding(group).pieces(shared=True) if is_marked else codec.encode(group)
+        maker = self._calls[bisect.bisect(self._calls, version, key=lambda c: c.ticket) - 1]
+        origin = maker.fingerprint ^ (version - maker.ticket)
+        if version in self.marked:
+            return codec.named_encoding(group, None, origin).pieces(shared=True)
+        return codec.encode(group, origin=origin)
 
     def block(self, version: int) -> tuple[Any, Mapped | bytes]:
         """Return a blob of raw bytes for the task to read, and a key to `keep` it under."""
@@ -145,6 +149,10 @@ class Versions:
                 if not self._readers[version]:
                     self._kept.pop(self._key(version), None)
                     del self._local[version]
+
+    @property
+    def has_live(self) -> bool:
+        return bool(self._live)
 
     def stays_live(self, version: int) -> bool:
         """Say whether `hand_on` would pass an output to a later call."""

@@ -112,7 +112,7 @@ class Aliases:
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
         self.read: set[int] = set()
         self._written: set[int] = set()
-        self.literals: dict[int, dict[bytes, Any]] = {}  #: By result; see `values.literals.among`.
+        self.literals: dict[int, literals.Given] = {}  #: By result; see `values.literals.among`.
         self._time = 0.0
         self._last_synced = 0
         self._heals = False
@@ -247,7 +247,7 @@ class Aliases:
         With `is_filled`, `into` is one ordinary array or None, whose memory is up to date already.
         """
         if given := self.literals.pop(version, None):
-            with literals.of_call(given, is_encoding=False):
+            with literals.of_call(given):
                 return self.decode(version, data, into, is_filled=is_filled)
         if not self.is_involved(version, data):
             return [*into] if is_filled else codec.decode(data, into)

@@ -25,7 +25,8 @@ outdated: dict[int, CodeType] = {}
 _PICKLES = re.compile(
     r"\b(\w*pickle|joblib|dill)\.(dump|Pickler)|to_pickle|(pickle|joblib) import|shelve"
 )
-_pickling: set[str] = set()  # Files whose code does that.
+_IS = re.compile(r"\bis\b(?! (not )?None)")
+_pickling: set[str] = set()  # Files whose code does either.
 _caches: list[Any] = []
 T = TypeVar("T")
 
@@ -46,7 +47,7 @@ def set_text(file: str, text: str) -> None:
         linecache.cache.pop(file, None)
         for cached in _caches:
             cached.cache_clear()
-    if _PICKLES.search(text):
+    if _PICKLES.search(text) or (_IS.search(text) and literals.tests_identity(tree_of(file))):
         _pickling.add(file)
     for each in (texts if file in _pickling else [file]) if _pickling else ():
         literals.note(tree_of(each))
