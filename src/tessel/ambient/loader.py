@@ -43,8 +43,8 @@ def library_at(address: int) -> tuple[str, int]:
     return found.name, found.base
 
 
-def redirect(slot: int, function: int) -> None:
+def redirect(slot: int, function: int, *, is_in_code: bool = False) -> None:
     """Have a library call another function in place of one that it imports."""
     page = map(ctypes.c_size_t, (slot - slot % mmap.PAGESIZE, mmap.PAGESIZE))
-    _libc.mprotect(*page, mmap.PROT_READ | mmap.PROT_WRITE)
+    _libc.mprotect(*page, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC * is_in_code)
     ctypes.c_size_t.from_address(slot).value = function

@@ -21,7 +21,7 @@ from tessel.ambient import (
     variables,
     warned,
 )
-from tessel.ambient.installed import steps
+from tessel.ambient.installed import fills, steps
 from tessel.ambient.tables import Change, Snapshot, Tables
 from tessel.ambient.variables import differences
 from tessel.values import allocation, codec, hooks, imports, literals, origin, threads
@@ -65,6 +65,7 @@ class Contents(NamedTuple):
     steps: list[tuple[Any, ...]]  #: The fields of each.
     figures: list[int]  #: The numbers of the script's open ones.
     is_pickling: bool
+    fills: dict[str, bytes]
 
 
 def make_guard() -> Guard:
@@ -85,6 +86,7 @@ def current() -> State:
 
 
 def decode(encoded: bytes) -> Contents:
+    fills.undo()
     patches.undo()
     variables.undo_unseen()
     return codec.decode(encoded)[0]  # type: ignore[no-any-return]
@@ -97,6 +99,7 @@ def apply(wanted: Contents, cores: int, enter_directory: Callable[[str], None]) 
     variables.watch(wanted.watched)
     data.adopt(wanted.roots)
     patches.apply(wanted.patches)
+    fills.apply(wanted.fills)
     origin.directory = wanted.start
     enter_directory(os.path.normpath(os.path.join(wanted.start, wanted.directory)))
     merged = origin.environment | wanted.variables
@@ -142,6 +145,7 @@ def _capture() -> State:
         list(map(tuple, steps.taken)),
         figures.numbers(),
         literals.is_pickling,
+        fills.current(),
     )
     variables.watch(contents.watched)
     logged_warnings.watch()
@@ -168,6 +172,7 @@ def _meaning(contents: Contents, own: Snapshot) -> Meaning:
     effects: list[Change] = [("unseen", *item) for item in sorted(contents.unseen.items())]
     effects += [("handed", *item) for item in contents.handed.items()]
     effects += [("step", step.kind, step.data) for step in steps.taken]
+    effects += fills.chosen()
     if origin.is_reusable and (umask := own["interpreter", "umask"]) != _USUAL_UMASK:
         effects.append(("interpreter", "umask", umask))
     if origin.is_reusable:

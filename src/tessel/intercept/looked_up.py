@@ -14,13 +14,19 @@ _IN_CDATA = object.__basicsize__ + ctypes.sizeof(ctypes.c_void_p)  # The address
 
 def redirect() -> None:
     """Point each at its hook, as a look-up would from now on."""
-    cdata = getattr(sys.modules.get("_cffi_backend"), "_CDataBase", None)
     gc.unfreeze()
+    for address in pointers():
+        loaded().tessel_redirect_pointer(ctypes.c_void_p(address))
+
+
+def pointers() -> Iterator[int]:
+    """Yield each address at which one of their objects may keep a function's."""
+    cdata = getattr(sys.modules.get("_cffi_backend"), "_CDataBase", None)
     for item in _everything() if cdata else gc.get_objects():
         if type(item) is cdata:
-            loaded().tessel_redirect_pointer(ctypes.c_void_p(id(item) + _IN_CDATA))
+            yield id(item) + _IN_CDATA
         elif issubclass(type(item), (_FUNCTION, ctypes.c_void_p)) and item._b_needsfree_:
-            loaded().tessel_redirect_pointer(ctypes.byref(item))
+            yield ctypes.addressof(item)
 
 
 def _everything() -> Iterator[Any]:

@@ -12,5 +12,15 @@ def listen(listener: Callable[[Any], None], usual: type, with_slots: type, /) ->
 def watch_deletions(kind: type, /) -> None:
     """Also call it before the value of such a `cached_property` is deleted."""
 
+def watch_collector() -> None:
+    """Also call it before `gc` may give out such an object's dict."""
+
+def redirections(own_folder: bytes, /) -> tuple[list[tuple[int, int]], list[tuple[int, int]]]:
+    """Return what has the C API's functions for an object's dict call it too.
+
+    First come addresses with the word for each: the imports of libraries outside that folder, and
+    the interpreter's symbols, for later look-ups. Then come those functions, each with its hook.
+    """
+
 def dict_of(owner: object, /) -> dict[str, Any]:
     """Return its `__dict__`, unheard."""

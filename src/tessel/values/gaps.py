@@ -111,7 +111,7 @@ def compiled_attributes(item: Any) -> Iterator[tuple[str, object]]:
                         yield name, value
 
 
-def _open_files() -> set[tuple[str, int]]:
+def open_files() -> set[tuple[str, int]]:
     found = set()
     for name in os.listdir("/proc/self/fd"):
         with contextlib.suppress(OSError):
@@ -194,7 +194,9 @@ def _can_stand_in(value: Any, gap: _Gap, setter: FrameType) -> bool:
     if position == "None":
         if hasattr(type(value), "__next__"):
             return issubclass(type(value), io.IOBase)
-        return {*kind.split("|")[1:]} <= {*_contents(value)} or bool(_open_files() - gap.files)
+        if hasattr(type(value), "copy") and not hasattr(type(value), "close"):
+            return False  # Only what has state of its own needs copying, as a hash does.
+        return {*kind.split("|")[1:]} <= {*_contents(value)} or bool(open_files() - gap.files)
     steps = dis.get_instructions(setter.f_code)
     after = next(step for step in steps if step.offset > setter.f_lasti)
     is_last = after.is_jump_target or (after.argval is None and "CONST" in after.opname)
@@ -263,7 +265,7 @@ class Watch:
         reader = _reader()
         if not any(frame.f_code.co_name in _UNSEEN for frame, _ in traceback.walk_stack(reader)):
             gap.error = self.error_for(gap, reader)
-            gap.files = _open_files() if "|" in gap.mark else set()
+            gap.files = open_files() if "|" in gap.mark else set()
 
     def error_for(self, gap: _Gap, reader: FrameType) -> TaskMisuse:
         kind = _CONTENTS.sub("", gap.mark).split()[0]

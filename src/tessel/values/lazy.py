@@ -22,6 +22,9 @@ from tessel.values.residue import Piece, Value
 
 _WHOLE, _HANDLE = ("", 0), ("handle", 0)
 _MOST_FIELDS = 256
+HOLDER = "the attribute "
+#: Begins the holder of a handle that a call has made in place of one that its object came without.
+REMADE = "the lost object in "
 
 
 class Handle(NamedTuple):
@@ -61,7 +64,7 @@ def names_of(owner: object) -> dict[str, str]:
         tables -= set(map(id, _parts(reducers.reduce(owner)[1:3], 3) if tables else ()))
     found = (name for name, each in fields.items() if _is_blank(each) or id(each) in tables)
     plain = (name for name in found if not hasattr(getattr(cls, name, None), "__get__"))
-    return {f"the attribute {cls.__qualname__}.{name}": name for name in plain}
+    return {f"{HOLDER}{cls.__qualname__}.{name}": name for name in plain}
 
 
 def _parts(item: Any, depth: int) -> Iterator[Any]:

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable
 from types import FrameType
 from typing import Any
 
+from tessel.ambient import dict_getters
 from tessel.values import caches, codec, errors, hooks, made
 from tessel.values._openings import dict_of, watched
 from tessel.values.encoder import can_travel
@@ -134,6 +135,9 @@ class Entries:
                 self._note_deleted(variable)
         self._objects = read
         watched.update(key for key, (_, each) in read.items() if holders_of[type(each)])
+        if watched:
+            with self._view.table:
+                dict_getters.watch()
         self._values = {
             (key, attribute): (read[key][1], _EMPTY)
             for key in watched

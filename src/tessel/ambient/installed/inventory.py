@@ -29,6 +29,7 @@ _SMALL_BYTES = 2**14
 _ATOMS = {str, bytes, int, float, complex, bool, types.NoneType}
 _CONTAINERS = *places.SEQUENCES, tuple, types.CellType, contextvars.ContextVar
 _NAMESPACES = dict, threading.local, types.SimpleNamespace, collections.UserDict
+_CACHES = dict, list, collections.OrderedDict, collections.defaultdict
 #: Tessel's own threads use these.
 _TESSELS = {"psutil", "msgspec", "xxhash", "uvloop", "cryptography", "_cffi_backend"}
 
@@ -40,6 +41,7 @@ class Change(NamedTuple):
     new: Any
     #: The part of the path that any process has. It is shorter inside what was made after imports.
     shared: Path
+    is_harmless: bool = False  #: By its name. Only the script hears of those.
 
 
 class _Frame:
@@ -68,6 +70,7 @@ class _Group:
         self.marks = bytearray()
         self.hashes: dict[int, int] = {}  #: Of large or scattered arrays, by position.
         self.frames: list[_Frame] = []
+        self.caches: set[int] = set()  #: The positions of the tables that are harmless by name.
         self.seen: dict[int, Any] = {}
 
     def changed(self) -> list[int]:
@@ -127,7 +130,7 @@ class Inventory:
         ]
         for top, group in [*self._groups.items()]:
             found += (change for frame in group.frames for change in frame.changes(top))
-        for top in {change.shared for change in found}:
+        for top in {change.shared for change in found if not change.is_harmless}:
             self._groups.pop(top, None)
             is_named = type(top[-1]) is str and top[-1] != places.WHOLE
             has_room, value = len(self._groups) < _MOST_ENTERED, is_named and places.find(top)
@@ -139,6 +142,7 @@ class Inventory:
 
     def _add(self, group: _Group, unvisited: list[Any]) -> None:
         seen, first = group.seen, self._groups[()].seen
+        caches: list[tuple[Path, Any]] = []
         for path, owner in unvisited:
             if id(owner) in seen or id(owner) in first:
                 continue
@@ -184,6 +188,15 @@ class Inventory:
                 if type(key) is str or (is_public and type(key) in _ATOMS)
                 if callable(value) or not HARMLESS.search(str(key))
             ]
+            if storage is not owner and not hooks.in_worker:
+                tables = ((k, v) for k, v in inside.items() if type(v) in _CACHES)
+                caches += (((*path, k), v) for k, v in tables if _is_cache_name(k))
+        for path, table in caches:  # They come last, since another name may lead there too.
+            if id(table) not in seen and id(table) not in first and len(table) <= _MOST_ITEMS:
+                group.caches.add(len(group.holders))
+                group.holders.append((path, table))
+                group.before.append(places.entries(table))
+                group.storages.append(table)
         # Only new marks may be made here, or a change to an older holder would be lost.
         _inventory.changed(group.storages[len(group.marks) // 16 :], marks := bytearray())
         group.marks += marks
@@ -202,8 +215,14 @@ def _compare(group: _Group, at: int, top: Path) -> Iterator[Change]:
     for key in keys if keys and places.find(path) is owner else ():
         old, new = before.get(key, ABSENT), now.get(key, ABSENT)
         is_harmless = group.storages[at] is not owner and HARMLESS.search(str(key))
-        if not (is_harmless or is_same(old, new) or issubclass(type(new), types.ModuleType)):
-            yield Change((*path, key), owner, old, new, top or (*path, key))
+        is_unseen = is_harmless and (hooks.in_worker or not _is_cache_name(key))
+        if not (is_unseen or is_same(old, new) or issubclass(type(new), types.ModuleType)):
+            place, is_cache = (*path, key), bool(is_harmless) or at in group.caches
+            yield Change(place, owner, old, new, top or place, is_cache)
+
+
+def _is_cache_name(key: object) -> bool:
+    return type(key) is str and bool(HARMLESS.search(key)) and not key.endswith("__")
 
 
 def is_same(one: Any, other: Any, depth: int = _DEPTH) -> bool:

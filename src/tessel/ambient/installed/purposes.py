@@ -47,6 +47,8 @@ Functions = dict[str, list[types.FunctionType]]  #: See `Inventory`.
 
 def is_setting(change: Change, functions: Functions) -> bool:
     old, new, name = change.old, change.new, str(change.path[-1])
+    if change.is_harmless:
+        return False
     if places.is_array(type(change.owner)):  # To send scratch space does no harm, but a stop does.
         return not hooks.in_worker or is_callers(change, functions)
     if _is_public_frame(change):
@@ -104,6 +106,11 @@ def is_callers(change: Change, functions: Functions) -> bool:
     if is_lazy or (is_first and _is_private(change.path)):
         return False
     return any(map(_is_setters, stores))
+
+
+def is_chosen(change: Change, functions: Functions) -> bool:
+    """Say whether what is no setting depends on an argument that is not its key."""
+    return any(store.is_given or store.is_derived for store in _stores_of(change, functions))
 
 
 def _is_public_frame(change: Change) -> bool:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Collection
 from types import FunctionType
 from typing import Any
 
-from tessel.ambient.installed import fresh, importing, packages, places, purposes, setters
+from tessel.ambient.installed import fills, fresh, importing, packages, places, purposes, setters
 from tessel.ambient.installed.inventory import Change, Inventory, is_same
 from tessel.ambient.installed.places import Path
 from tessel.ambient.tables import ABSENT
@@ -178,6 +178,8 @@ def has_news() -> bool:
         first = _changed.get(change.path)
         if first or change.owner is None or purposes.is_setting(change, _inventory.functions):
             _changed[change.path], found = change._replace(old=(first or change).old), True
+        elif not hooks.in_worker and fills.note(change, _inventory.functions):
+            found = True
     if found:
         news += 1
         hooks.state_changed()

@@ -15,7 +15,7 @@ from tessel.script.residue.objects import Named, Names
 from tessel.script.residue.recency import Recency
 from tessel.script.residue.starts import Starts
 from tessel.usercode.sites import Site, Sites
-from tessel.values import properties, residue
+from tessel.values import lazy, properties, residue
 from tessel.values.entries import Entry
 from tessel.values.report import read_report
 from tessel.values.residue import FRESH, Left, Lookups, Made, Start, State, Touches, Value, Variable
@@ -324,7 +324,8 @@ class Judge:
 
     def _truth(self, run: _Run) -> State:
         names = self.objects.names_in(run.report.ticket)
-        return names.within_reach(residue.held_by(self.state, run.left.holders))
+        remade = {v: e for v, e in run.left.changes.items() if v.holder.startswith(lazy.REMADE)}
+        return names.within_reach(residue.held_by(self.state, run.left.holders)) | remade
 
     def _review(self, line: _Line, run: _Run) -> None:
         asked, is_new = run.left.start, run.report.floor >= 0
@@ -373,7 +374,9 @@ class Judge:
                 state.pop(variable, None)  # The cache may have dropped it.
         is_repeated = any(not truth[v].can_travel for v in run.left.changes.keys() & truth.keys())
         if is_repeated:  # It makes those for itself.
-            state = {v: value for v, value in state.items() if v not in run.left.changes}
+            other = residue.differing(state, run.end)  # A handle from other data will not do.
+            own = run.left.changes.keys() - {v for v in other if v.holder.startswith(lazy.HOLDER)}
+            state = {v: value for v, value in state.items() if v not in own}
         is_behind = line.is_primed and residue.differing(
             run.start, residue.held_by(line.primer.state, run.left.holders)
         )

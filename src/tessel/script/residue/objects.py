@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable, Container, Sequence
 from typing import Any, TypeVar
 
+from tessel.ambient import dict_getters
 from tessel.script.residue.lineage import Line, Lineage
 from tessel.values import caches, gaps, hooks, lazy, properties
 from tessel.values._openings import watched
@@ -175,6 +176,7 @@ class Named:
             self._written.remove(key)
             self._living[key] = serial, self._living[key][1]
         if _may_be_filled[type(instance)]:
+            dict_getters.watch()
             watched.add(key)
             self.lazy[key] = {name: holder for holder, name in lazy.names_of(instance).items()}
             for name in self.lazy[key]:

@@ -1,0 +1,28 @@
+"""A made-up library that keeps what its first caller has asked for."""
+
+import numpy as np
+
+_grid, _cache, _areas = None, {}, {}
+
+
+def grid(step=1.0):
+    global _grid
+    if _grid is None:
+        _grid = [step * at for at in range(4)]
+    return _grid
+
+
+def levels(count=2):
+    if "levels" not in _cache:
+        _cache["levels"] = np.arange(count)
+    return _cache["levels"]
+
+
+def area(cell):
+    if cell not in _areas:
+        _areas[cell] = cell * 1.5
+    return _areas[cell]
+
+
+def total_area():
+    return sum(_areas.values())
