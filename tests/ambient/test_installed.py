@@ -91,6 +91,25 @@ def test_resume_keeps_only_the_results_of_the_same_setting(site, tmp_path):
     assert outcome.report["skipped"] == 3
 
 
+def test_resume_minds_a_first_callers_choice_but_not_a_warmer_cache(site, tmp_path):
+    script = f"""
+        import sys; sys.path.append({str(site)!r})
+        import mesh, tessel
+        from pathlib import Path
+        total, step = tessel.task(lambda n: n and sum(mesh.grid())), Path("../step").read_text()
+        first = tessel.sync([mesh.area(int(step) + cell) and total(0) for cell in range(3)])
+        print(len(mesh.grid(float(step))), tessel.sync(total(1)))
+        raise RuntimeError
+    """
+    write_files(tmp_path, {f"work/{SCRIPT}": script, "step": "2"})
+    EMBEDDED.run(tmp_path / "work")
+    write_files(tmp_path, {"step": "3"})
+
+    outcome = EMBEDDED.run(tmp_path / "work")
+
+    assert (outcome.stdout, outcome.report["skipped"]) == ("4 18.0\n", 3), str(outcome)
+
+
 def test_same_command_waits_for_a_task_that_changed_a_setting(site, tmp_path):
     script = f"""
         import sys; sys.path.append({str(site)!r})

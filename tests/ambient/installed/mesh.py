@@ -2,7 +2,19 @@
 
 import numpy as np
 
-_grid, _cache, _areas = None, {}, {}
+_grid, _cell, _cache, _areas = None, None, {}, {}
+
+
+class Cell:
+    def __init__(self, width):
+        self.width = width
+
+
+def cell(width=1.0):
+    global _cell
+    if _cell is None:
+        _cell = Cell(width)
+    return _cell
 
 
 def grid(step=1.0):

@@ -9,39 +9,47 @@ import contextlib
 import importlib
 import pickle
 import tempfile
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Container
 from typing import Any
 
-from tessel.ambient.installed import places, purposes
-from tessel.ambient.installed.inventory import Change, is_same
+from tessel.ambient.installed import packages, places, purposes
+from tessel.ambient.installed.inventory import Change, Inventory, is_same
 from tessel.ambient.installed.places import Path
 from tessel.ambient.tables import ABSENT
+from tessel.values.modules import by_class, find_import
 
 #: By their owner's path and their key, each in a tuple, which is empty if the place has no value.
 Tables = dict[Path, dict[Any, tuple[Any, ...]]]
 
 _ATOMS = {str, bytes, float, complex, type(None)}
 _LEAST_ADDRESS = 2**32
-_MOST_CACHED_BYTES = 2**20  # Of a module whose fills all follow from their keys.
+#: A large cache that keeps changing is given up after so much, since each change sends it whole.
+_LARGE_BYTES, _MOST_RESENT_BYTES = 2**20, 2**27
+_OWN_WAYS = "__new__", "__del__", "__getattr__", "__getstate__", "__reduce__", "__reduce_ex__"
 
 _places: dict[str, dict[Path, dict[Any, None]]] = defaultdict(dict)  # By module and owner.
 _chosen: dict[str, dict[Path, None]] = defaultdict(dict)  # By module, those that count.
 _sent: dict[str, bytes] = {}  # By module, until it changes.
+_counted: dict[str, list[tuple[str, Path, Any]]] = {}
+_resent = Counter[str]()  # Bytes, by module.
 _own: set[str] = set()  # Modules that have made something which is this process's alone.
 _given: list[tuple[Any, dict[Any, tuple[Any, Any]]]] = []  # Owners, with new and old values by key.
 
 
-def note(change: Change, functions: purposes.Functions) -> bool:
+def note(change: Change, inventory: Inventory) -> bool:
     """Take a change that is no setting, and say whether tasks are to hear of it."""
     path = change.shared
     if (module := path[0]) in _own:
         return False
-    was_sent = bool(_sent.pop(module, None))
-    if not (_is_data(change.new) and _is_key(change.path[-1])):
+    size = len(_sent.pop(module, b""))
+    _resent[module] += size * (size > _LARGE_BYTES and not _chosen[module])
+    is_data = _is_data(change.new, inventory.imported) and _is_key(change.path[-1])
+    if not is_data or _resent[module] > _MOST_RESENT_BYTES:
         _own.add(module)
-        return was_sent
+        return size > 0
     _places[module].setdefault(path[:-1], {})[path[-1]] = None
-    if purposes.is_chosen(change, functions):
+    if purposes.is_chosen(change, inventory.functions):
         _chosen[module][path] = None
     return True
 
@@ -57,8 +65,7 @@ def current() -> dict[str, bytes]:
 
 def chosen() -> list[tuple[str, Path, Any]]:
     """Return those of `current` that count in a fingerprint."""
-    found = ((path, places.find(path)) for module in sorted(_sent) for path in _chosen[module])
-    return [("fill", path, value) for path, value in found if value is not ABSENT]
+    return [each for module in sorted(_sent) for each in _counted[module]]
 
 
 def apply(fills: dict[str, bytes]) -> None:
@@ -93,9 +100,8 @@ def _pickle(module: str) -> bytes:
         tables[path] = {key: (now[key],) if key in now else () for key in keys}
     if not _is_data([*tables.values()]):
         raise pickle.PicklingError
-    if len(pickled := pickle.dumps(tables, 5)) > _MOST_CACHED_BYTES and not _chosen[module]:
-        raise pickle.PicklingError
-    return pickled
+    _counted[module] = [("fill", path, tables[path[:-1]][path[-1]]) for path in _chosen[module]]
+    return pickle.dumps(tables, 5)
 
 
 def _is_key(key: Any) -> bool:
@@ -104,7 +110,7 @@ def _is_key(key: Any) -> bool:
     return key < _LEAST_ADDRESS if type(key) in (int, bool) else type(key) in _ATOMS
 
 
-def _is_data(value: Any) -> bool:
+def _is_data(value: Any, imported: Container[int] = ()) -> bool:
     """An integer may be a handle, a flag a compiled library's start, and a path a scratch file."""
     unvisited, seen = [value] * (value is not ABSENT), set()
     for each in unvisited:
@@ -116,9 +122,22 @@ def _is_data(value: Any) -> bool:
         elif cls.__module__ == "numpy" and hasattr(cls, "dtype"):
             if each.dtype.hasobject:
                 return False
-        elif cls not in _ATOMS or (cls is str and _is_scratch(each)):
+        elif cls in _ATOMS:
+            if cls is str and _is_scratch(each):
+                return False
+        elif _is_record(cls) and vars(each) and id(each) not in imported:  # Or `is` may test it.
+            unvisited.append(vars(each))
+        else:
             return False
     return True
+
+
+@by_class
+def _is_record(cls: type) -> bool:
+    """Say whether a library's class has instances that are no more than their dicts."""
+    is_bare = cls.__dictoffset__ and cls.__basicsize__ == Inventory.__basicsize__
+    has_ways = any(name in vars(base) for base in cls.__mro__[:-1] for name in _OWN_WAYS)
+    return bool(is_bare and not has_ways and packages.of(cls) and find_import(cls))
 
 
 def _is_scratch(text: str) -> bool:

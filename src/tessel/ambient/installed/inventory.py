@@ -86,6 +86,7 @@ class Inventory:
     def __init__(self) -> None:
         self._groups: dict[Path, _Group] = {(): _Group()}
         self.holders = self._groups[()].holders
+        self.imported = self._groups[()].seen  #: What imports have made, by id.
         self._modules: set[str] = set()
         self._is_busy = False  # Looking at an object may import a module, which leads back here.
         #: By package, those that the modules and classes have.

@@ -178,7 +178,7 @@ def has_news() -> bool:
         first = _changed.get(change.path)
         if first or change.owner is None or purposes.is_setting(change, _inventory.functions):
             _changed[change.path], found = change._replace(old=(first or change).old), True
-        elif not hooks.in_worker and fills.note(change, _inventory.functions):
+        elif not hooks.in_worker and fills.note(change, _inventory):
             found = True
     if found:
         news += 1
