@@ -23,6 +23,8 @@ makes of what it read. That shows only in a second run from the true state, and 
 | Give tasks what the script has | Reads from a descriptor that the worker never opened. A trial from that state would do so too. |
 | Run the calls in the script | Is serial. |
 
+The script's plain data does reach tasks. [unsent_state.md](unsent_state.md) has the pairs for what does not.
+
 A table's size and depth add no form. They only spare Tessel the look at private tables, which is where caches lie.
 
 ## The twins are common

@@ -26,6 +26,8 @@ class Store:
             self.connection = sqlite3.connect(path)
         return self.connection.execute(text).fetchall()
 
+
+class Grid:
     @functools.cached_property
     def weight(self):
         return 1
@@ -42,8 +44,8 @@ if form in ("handle", "flag", "object", "scratch"):
     print(routine(7), [task(lambda: routine(7 + is_wrong))() for _ in range(4)])
 elif form == "growing":
     nap = task(lambda: time.sleep(0.05))
-    naps = [(moraine.field(year), nap()) for year in range(24)]
-    print(task(lambda: moraine.field(24, among=1 + is_wrong))())
+    naps = [(moraine.Archive().load(year), nap()) for year in range(24)]
+    print(task(lambda: moraine.Archive().load(24, among=1 + is_wrong))())
 elif form == "untried":
     print(store.ask(first), ask(store, "pragma foreign_keys"))
 elif form == "script":
@@ -51,6 +53,7 @@ elif form == "script":
 elif form == "file":
     print(store.ask(first, "runs.db"), ask(store, "pragma foreign_keys", "runs.db"))
 elif form == "address":
-    size = ctypes.c_ssize_t.from_address(id(vars(store if is_wrong else time)) + 16)
-    weights = [task(lambda store: store.weight)(store) for _ in range(4)]
+    grid = Grid()
+    size = ctypes.c_ssize_t.from_address(id(vars(grid if is_wrong else time)) + 16)
+    weights = [task(lambda grid: grid.weight)(grid) for _ in range(4)]
     print(size.value, weights)

@@ -18,7 +18,17 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, codec, definitions, gaps, hooks, lazy, reducers, unabridged
+from tessel.values import (
+    arrays,
+    codec,
+    definitions,
+    gaps,
+    hooks,
+    lazy,
+    properties,
+    reducers,
+    unabridged,
+)
 from tessel.values.catalog import catalog
 from tessel.values.encoder import can_travel, in_order
 from tessel.values.errors import CannotTravel
@@ -165,6 +175,8 @@ class _Comparison:
         for name in before | after:
             item, now = before.get(name, _ABSENT), after.get(name, _ABSENT)
             if name in fillable and not isinstance(item, dict):
+                continue
+            if name not in before and name in properties.holders_of[type(old)].values():
                 continue
             if name in gaps.of(old) or (name in before and unabridged.is_local(item, can_travel)):
                 continue
