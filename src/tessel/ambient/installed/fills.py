@@ -1,6 +1,6 @@
 """*Fills*: the plain data that the script's calls have left where a library keeps a cache.
 
-They travel with each call, as settings do. A module's places may depend on each other, so all of its
+They travel with each call, as settings do. A module's places may depend on each other, so all its
 fills travel, or none. Only those that are worked out from an argument other than their key count in
 a call's fingerprint, so that a warmer cache does not make a resume run anything again.
 """

@@ -1,0 +1,28 @@
+# Libraries' fills, remade handles, and dicts that compiled code takes
+
+Each gave a wrong answer with status 0. [limits/unsent_state.md](limits/unsent_state.md) has what is left.
+
+## What the script leaves in a library's cache
+
+After the script's `grid(0.5)`, a task's `grid()` made its own grid: 6.0 for 3.0. Now plain data travels, a module at a time.
+
+| Option that lost | Why |
+| --- | --- |
+| Treat each as a setting | Every entry would be in every fingerprint, and a worker compares its inventory once for each. |
+| Send integers unless they are open descriptors | A compiled library's handle or flag then gives a wrong answer in a right script. |
+| Send the plain places of any module | The worker skips the start that makes the others. |
+
+Cost, with a new entry before each of 400 calls of 50 ms, on 8 slots of a machine with a load of 95. Without fills and with them, in turn:
+4.7 and 5.1 s, 3.5 and 5.3 s, 4.5 and 4.6 s. Submitting took 1.0 and 4.8 s, 0.9 and 1.6 s, 1.1 and 3.9 s. Most of that is capturing
+the process's state again.
+
+## A handle that is made anew
+
+A hash that the script had fed began empty in a task. Refusing every such handle would refuse a lazy `splu`, which is right.
+So a call that remakes one gets the trial for what cannot travel: it runs twice with one handle. A type that has `copy` but no pickle
+is refused at once, since a trial would miss a call that only reads it.
+
+## A dict that compiled code takes
+
+A stand-in in the dict would show a removal afterwards, but no read. So the C API's three functions for an object's dict are
+redirected, and `gc` is heard by its audit events. That happens only once a call has an object that tasks may fill.
