@@ -68,3 +68,44 @@ def test_a_librarys_own_look_up_is_redirected_or_the_resume_asks(on_heap, tmp_pa
     outcome = PYTHON.run(work)
     assert (bool(outcome.status), (work / "rows").read_text()) == (on_heap, "x"), str(outcome)
     assert ("loaded model.so" in outcome.stderr) == on_heap
+
+
+NUMBERS = """
+import ctypes, gc, os
+libc = ctypes.CDLL("libc.so.6")
+kept = [{form}(ctypes.cast(libc[name] if {is_forgotten} else getattr(libc, name),
+                           ctypes.c_void_p).value) for name in ("open", "write")]
+gc.collect()
+import tessel
+start, write = (ctypes.CFUNCTYPE(ctypes.c_int)(int(each)) for each in kept)
+write(start(b"rows", os.O_WRONLY | os.O_APPEND), b"x", 1)
+tessel.sync(tessel.task(lambda: 0)())
+assert not os.path.exists("../stop")
+"""
+
+
+@pytest.mark.parametrize("form", ["int", "str"])
+def test_a_resume_asks_if_an_address_was_kept_as_a_number(form, tmp_path):
+    source = NUMBERS.format(form=form, is_forgotten=form == "int")
+    write_files(work := tmp_path / "work", {SCRIPT: source, "rows": "", "../stop": ""})
+    assert "AssertionError" in PYTHON.run(work).stderr
+    (tmp_path / "stop").unlink()
+    outcome = PYTHON.run(work)
+    assert "libc before" in outcome.stderr and (work / "rows").read_text() == "x", str(outcome)
+
+
+PLAIN = """
+import os, sqlite3, ssl, numpy, tessel
+with tessel.intercept.observer.paused():
+    open("notes", "w").close()
+tessel.sync(tessel.task(lambda: 0)())
+assert not os.path.exists("../stop")
+"""
+
+
+def test_early_imports_alone_make_no_resume_ask_about_anothers_file(tmp_path):
+    write_files(work := tmp_path / "work", {SCRIPT: PLAIN, "../stop": ""})
+    assert "AssertionError" in PYTHON.run(work).stderr
+    (tmp_path / "stop").unlink()
+    outcome = PYTHON.run(work)
+    assert outcome.status == 0, str(outcome)

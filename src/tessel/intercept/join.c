@@ -196,9 +196,48 @@ int redirect_libc(void) {
 }
 
 /* See `looked_up.py`. */
-void tessel_redirect_pointer(uintptr_t *slot) {
-    if (moved(*slot) != *slot)
-        *slot = moved(*slot);
+int tessel_redirect_pointer(uintptr_t *slot) {
+    return moved(*slot) != *slot && (*slot = moved(*slot));
+}
+
+size_t tessel_stack_size(void) {
+    pthread_attr_t usual;
+    size_t size;
+    pthread_attr_init(&usual);
+    pthread_attr_getstacksize(&usual, &size);
+    return size;
+}
+
+static bool is_old(uintptr_t word) {
+    uintptr_t in_digits = (word & 0x3fffffff) | word >> 32 << 30; /* As a Python `int` has it. */
+    return moved(word) != word || moved(in_digits) != in_digits;
+}
+
+static int is_own_or_libc_around(struct dl_phdr_info *info, size_t size, void *address) {
+    return (is_own(info) || is_libc(info)) && segment_at(info, PT_LOAD, (uintptr_t)address);
+}
+
+/* Whether this memory has an address that leads past the hooks. Unused pages are left alone. It is
+ * read through `/proc`, since another thread may unmap it. */
+int tessel_has_old_address(int memory, int page_map, uintptr_t at, uintptr_t end, int step) {
+    enum { PART = 1 << 16, STATES = 512, RESIDENT_OR_SWAPPED = 62 };
+    static char copy[PART + 8];
+    uint64_t page = sysconf(_SC_PAGESIZE), states[STATES], word;
+    for (size_t next = 0; at < end; at += PART, next %= STATES) {
+        if (!next && RAW(pread64, page_map, states, sizeof states, at / page * 8) != sizeof states)
+            memset(states, -1, sizeof states);
+        bool is_used = false;
+        for (size_t count = PART / page; count--;)
+            is_used |= states[next++] >> RESIDENT_OR_SWAPPED;
+        size_t wanted = end - at < sizeof copy ? end - at : sizeof copy;
+        long size = is_used ? RAW(pread64, memory, copy, wanted, at) : 0;
+        for (long offset = 0; offset + 8 <= size; offset += step) {
+            memcpy(&word, copy + offset, sizeof word);
+            if (is_old(word) && !dl_iterate_phdr(is_own_or_libc_around, (void *)(at + offset)))
+                return true;
+        }
+    }
+    return false;
 }
 
 /* `library` is for programs to preload. Returns 0 or an error's number. */

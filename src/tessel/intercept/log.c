@@ -251,11 +251,15 @@ static __attribute__((noinline)) void place_marker(const char *path) {
     char own[PATH_MAX + 32], marker[PATH_MAX] = "";
     char *end = stpcpy(stpcpy(own, run_folder()), "/marker");
     strcpy(end, "-place");
-    if (strstr(path, STORE_NAME) || RAW(readlinkat, AT_FDCWD, own, marker, sizeof marker - 1) <= 0 ||
-        strncmp(path, marker, strrchr(marker, '/') + 1 - marker))
+    int file = strstr(path, STORE_NAME) ? -1 : RAW(openat, AT_FDCWD, own, O_RDONLY | O_CLOEXEC);
+    if (file < 0)
+        return;
+    long size = RAW(read, file, marker, sizeof marker - 1);
+    RAW(close, file);
+    if (size <= 0 || strncmp(path, marker, strrchr(marker, '/') + 1 - marker))
         return;
     *end = 0;
-    int file = RAW(openat, AT_FDCWD, own, O_RDONLY | O_CLOEXEC);
+    file = RAW(openat, AT_FDCWD, own, O_RDONLY | O_CLOEXEC);
     RAW(fsync, file);
     RAW(close, file);
     if (!RAW(renameat2, AT_FDCWD, own, AT_FDCWD, marker, 0))

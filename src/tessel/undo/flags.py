@@ -19,7 +19,7 @@ from tessel.undo.jobs import Index, Job, LoggedRun, short_digest
 from tessel.undo.rewinding import Rewound
 
 _UNPLACED = "marker"  # In a run's folder. Moving it out succeeds once, and never after `unmark`.
-_PLACE = "marker-place"  # A link there, by which `intercept/log.c` does so before an update.
+_PLACE = "marker-place"  # Its path, by which `intercept/log.c` does so before an update.
 
 
 class Flag(NamedTuple):
@@ -61,8 +61,7 @@ def put_up(job: Job, index: Index) -> None:
         files.sync([job.directory])
     _remove_marker(job)
     if index.is_resumable:
-        with suppress(OSError):  # Where there are no links, it is left to `mark`.
-            os.symlink(_marker(job), f"{index.logged()[-1].folder}/{_PLACE}")
+        Path(index.logged()[-1].folder, _PLACE).write_bytes(os.fsencode(_marker(job)))
 
 
 def mark(run: LoggedRun) -> None:

@@ -8,7 +8,7 @@ from bisect import bisect
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from tessel.intercept import observer
+from tessel.intercept import looked_up, observer
 from tessel.intercept.preload import LIBRARY
 from tessel.undo import files, leftovers, looks, rows, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
@@ -59,7 +59,7 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
 
 
 def note_early_libraries(run: LoggedRun) -> None:
-    """One of the user's that has `dlsym` may keep libc's functions where nothing redirects them."""
+    """Note what may call libc past the hooks, as any library of the user's that has `dlsym`."""
     with observer.paused(), open("/proc/self/maps", errors="surrogateescape") as maps:
         rows = (line.rstrip("\n").split(maxsplit=5) for line in maps)
         code = {row[-1] for row in rows if "x" in row[1] and row[-1].startswith("/")}
@@ -68,6 +68,8 @@ def note_early_libraries(run: LoggedRun) -> None:
             is_users = not files.is_within(path, spared) and files.is_file(path)
             if is_users and re.search(rb"\0dlv?sym\0", Path(path).read_bytes()):
                 run.note(_EARLY, path)
+        if looked_up.may_be_left():
+            run.note(_EARLY, "a function of libc before `import tessel`")
 
 
 def has_effects(run: LoggedRun) -> bool:
