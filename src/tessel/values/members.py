@@ -145,9 +145,21 @@ def mutable_objects(roots: Any, refer: Callable[[Any], Any] | None = None) -> li
     return list(numbered(_walk(roots, refer)).values())
 
 
-def identities(group: list[Any]) -> dict[int, Any]:
-    """Return a group's mutable objects by tag, which is their number in its stored form."""
-    return {WHOLE: group[0]} if is_bare(group) else numbered(_walk(group, None))
+def identities(group: list[Any]) -> tuple[dict[int, Any], dict[int, Any]]:
+    """Return a group's mutable objects, and its `column_arrays`, by number in its stored form."""
+    if is_bare(group):
+        return {WHOLE: group[0]}, {}
+    encoder = _walk(group, None)
+    if not encoder.sealed:
+        return numbered(encoder), {}
+    objects = encoder.objects
+    columns = column_arrays(objects)
+    loose = _arrays_of([each for each in objects if _is_extension[type(each)]], objects)
+    if loose:
+        indexes = [span for span, owner in encoder.sealed if hasattr(type(owner), "set_names")]
+        enclosed = {*columns, *itertools.chain(*indexes)}
+        loose = {number: array for number, array in loose.items() if number not in enclosed}
+    return numbered(encoder) | loose, columns
 
 
 def all_objects(group: list[Any]) -> list[Any]:
@@ -170,6 +182,41 @@ def decoded_identities(group: list[Any], objects: Sequence[Any]) -> dict[int, An
         ids = {*map(id, shown), *map(id, filter(hooks.is_pending, objects))}
         return {number: value for number, value in found.items() if id(value) in ids}
     return found
+
+
+def column_arrays(objects: Sequence[Any], *, unless_shared: bool = False) -> dict[int, Any]:
+    """Return, by number, the arrays that hold pandas' columns. `numbered` leaves those out.
+
+    With `unless_shared`, skip those that pandas would copy before a write.
+    """
+    if "pandas" not in sys.modules:
+        return {}
+    classes = {cls for cls in set(map(type, objects)) if _is_frame[cls]}
+    columns = []
+    for item in objects if classes else ():
+        if type(item) in classes and not hooks.is_pending(item):
+            blocks = item._mgr.blocks
+            columns += [b.values for b in blocks if not (unless_shared and b.refs.has_reference())]
+    return _arrays_of(columns, objects)
+
+
+def _arrays_of(columns: list[Any], objects: Sequence[Any]) -> dict[int, Any]:
+    ids = set(map(id, columns))
+    for column in columns:
+        if _is_extension[type(column)] and not hooks.is_pending(column):
+            ids.update(id(getattr(column, name, None)) for name in ("_ndarray", "_data", "_mask"))
+    arrays = (pair for pair in enumerate(objects) if type(pair[1]) is np.ndarray) if ids else ()
+    return {number: array for number, array in arrays if id(array) in ids}
+
+
+@ByClass
+def _is_frame(cls: type) -> bool:
+    return "pandas" in map(library_of, cls.__mro__) and hasattr(cls, "iloc")
+
+
+@ByClass
+def _is_extension(cls: type) -> bool:
+    return "pandas" in map(library_of, cls.__mro__) and hasattr(cls, "_from_sequence")
 
 
 def library_of(cls: type) -> str:

@@ -17,7 +17,7 @@ from tessel.values.errors import TaskMisuse
 from tessel.values.joins import Spot
 from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
-from tessel.values.members import all_objects, decoded_identities, mutable_objects
+from tessel.values.members import all_objects, column_arrays, decoded_identities, mutable_objects
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 from tessel.values.recorder import Handle
@@ -200,6 +200,7 @@ class Arguments(Decoder):
         if not (self._own and groups):
             return {}
         found = decoded_identities([*groups, None], self.objects[: self._own])
+        found |= column_arrays(self.objects[: self._own])
         opaque = {id(group[0]) for group in self.writes if _is_opaque(group)}
         return {tag: item for tag, item in found.items() if id(item) not in opaque}
 
@@ -251,7 +252,8 @@ class Arguments(Decoder):
         shown = _inside(self._values(), [*self.borrowed, *(self._paths or ())])
         ids = {*map(id, shown), *map(id, self.objects[: self._own])}
         found = {(0, n): item for n, item in enumerate(self.objects) if id(item) in ids}
-        hidden = {}
+        columns = column_arrays(self.objects).items()
+        hidden = {(0, n): item for n, item in columns if (0, n) not in found}
         numbered = {id(k.group): k.numbered for k in self._kept.values() if type(k) is Loaded}
         for position, group in self._groups.items():
             if (where := ~(self._first + position)) != unseen and type(group[0]) not in ATOMS:
@@ -277,7 +279,9 @@ class Arguments(Decoder):
         """Name a value that the task was given and that holds this object."""
         given = sorted(self.named(), key=lambda entry: self.is_written(entry[1]))
         for name, value, is_argument in given:
-            if id(instance) in map(id, _inside(value)):
+            inside = _inside(value)
+            frames = [item for item in inside if hasattr(type(item), "iloc")]
+            if id(instance) in map(id, inside) or id(instance) in map(id, all_objects(frames)):
                 return f"`{name}`" if is_argument else name
         return "something else"
 

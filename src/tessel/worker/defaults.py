@@ -133,7 +133,7 @@ class Defaults:
         logs = [at for at, group in enumerate(groups, 1) if type(group[0]) is recorder.Handle]
         places: dict[int, list[Place]] = {}
         for where, group in enumerate(groups, 1) if may_hold else ():
-            inside = recorder.offered(group[0]) if where in logs else identities(group)
+            inside = recorder.offered(group[0]) if where in logs else identities(group)[0]
             for tag, item in inside.items():
                 places.setdefault(id(item), []).append((where, tag))
         results = len(groups) - len(arguments.writes)

@@ -24,7 +24,13 @@ from tessel.cpython.instances import own_dict
 from tessel.protocol.work import Call
 from tessel.values import arrays, codec, hooks, recorder
 from tessel.values._digest import Sample, doubtful
-from tessel.values.members import count_inside, decoded_identities, identities, mutable_objects
+from tessel.values.members import (
+    column_arrays,
+    count_inside,
+    decoded_identities,
+    identities,
+    mutable_objects,
+)
 from tessel.values.nodes import ATOMS
 from tessel.values.outlines import Allowance, is_same, outline, take_digest
 from tessel.values.report import Review, Run, View
@@ -93,14 +99,23 @@ class Matching:
         self.is_apart = False  #: Two outputs share something.
         self.example: Any = None  #: A shared object.
 
-    def search(self, outputs: dict[int, dict[int, Any]], reads: list[Source]) -> None:
-        """Look in the outputs for the unchanged objects, the read ones and each other's."""
+    def search(self, outputs: dict[int, list[Any]], reads: list[Source], results: int = 0) -> None:
+        """Look in the outputs for the unchanged objects, the read ones and each other's.
+
+        A frame's share of what was read ends at a write, so it is reported for no output.
+        """
         owners: dict[int, int] = {}  # The output that each followed object went to.
         earlier: list[Source] = []
-        for where, objects in outputs.items():
-            for source, tag, view in _meetings(self.same, objects, all_overlaps=False):
+        for where, group in outputs.items():
+            objects, columns = _contents(group)
+            for source, _, _ in _meetings(reads if columns else [], columns, all_overlaps=True):
+                if source.where is not None:
+                    self.example = self.example if self.review.shares else source.instance
+                    _extend(self.review.shares, source, 0, source.tag, None)
+            every = objects | columns if where > results else objects
+            for source, tag, view in _meetings(self.same, every, all_overlaps=False):
                 if owners.setdefault(id(source), where) == where:
-                    self.taken[where][tag] = objects[tag]
+                    self.taken[where][tag] = every[tag]
                     _extend(self.review.moves, source, where, tag, view)
             seen = {id(source.instance) for source in earlier}
             sources = [*earlier, *(read for read in reads if id(read.instance) not in seen)]
@@ -113,7 +128,7 @@ class Matching:
                         self.is_apart = True
                         self.shared[source.where].add(source.tag)
             if len(outputs) > 1:
-                earlier += [Source(instance, where, tag) for tag, instance in objects.items()]
+                earlier += [Source(instance, where, tag) for tag, instance in every.items()]
 
     def conclude(self, continued: list[int]) -> Review | None:
         """Return None if each written version has the tags of the one before, and nothing more."""
@@ -223,7 +238,7 @@ class Sharing:
                 if write is not None or is_piece:
                     continue
             if objects is not None:
-                self._follow(where, decoded_identities(group, objects))
+                self._follow(where, decoded_identities(group, objects) | column_arrays(objects))
             elif trail is not None:
                 self._follow_trail(where, trail, is_written=is_written)
 
@@ -271,7 +286,7 @@ class Sharing:
         if matching.same or reads or len(mutable) > 1:
             # Written arguments come first, since a result may be a view of one.
             mutable.sort(key=lambda at: at <= program.results)
-            matching.search({at: _contents(groups[at - 1]) for at in mutable}, reads)
+            matching.search({at: groups[at - 1] for at in mutable}, reads, program.results)
         for at in mutable:
             if len(groups[at - 1]) > 1 and (matching.taken[at] or matching.shared[at]):
                 matching.aside.append((at, count_inside(groups[at - 1][0])))
@@ -306,7 +321,7 @@ class Sharing:
             return None
         where = version - trail.ticket
         matching = Matching([], list(trail.sources.values()))
-        matching.search({where: identities(trail.group)}, [])
+        matching.search({where: trail.group}, [])
         review = matching.conclude([where])
         return review and (trail.ticket, review)
 
@@ -423,5 +438,7 @@ def _reads(arguments: Arguments) -> list[Source]:
     ]
 
 
-def _contents(group: list[Any]) -> dict[int, Any]:
-    return recorder.offered(group[0]) if type(group[0]) is recorder.Handle else identities(group)
+def _contents(group: list[Any]) -> tuple[dict[int, Any], dict[int, Any]]:
+    if type(group[0]) is recorder.Handle:
+        return recorder.offered(group[0]), {}
+    return identities(group)

@@ -52,7 +52,7 @@ from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
 from tessel.values.errors import TaskMisuse
-from tessel.values.members import WITHOUT_IDENTITY, decoded_identities, numbered
+from tessel.values.members import WITHOUT_IDENTITY, column_arrays, decoded_identities, numbered
 from tessel.values.outlines import Allowance
 from tessel.values.report import Review
 
@@ -83,9 +83,16 @@ def _has_noticed_end(item: object) -> bool:
     return has_finalizer[type(item)] or bool(homes - {__name__.partition(".")[0]})
 
 
-def _carried(encoder: Encoder) -> Iterable[tuple[int, Any]]:
+def _columns(encoder: Encoder) -> dict[int, Any]:
+    """Return a call's `column_arrays`, but for those that pandas keeps from the call's writes."""
+    found, written = column_arrays(encoder.objects), encoder.written_objects
+    exposed = column_arrays(encoder.objects[:written], unless_shared=True)
+    return {number: array for number, array in found.items() if number >= written} | exposed
+
+
+def _carried(encoder: Encoder, columns: dict[int, Any]) -> Iterable[tuple[int, Any]]:
     """Return a call's objects by number, with those that something was put in place of."""
-    objects = numbered(encoder)
+    objects = numbered(encoder) | columns
     for _, value in encoder.sealed:
         number = encoder.numbers.get(id(value))
         if number is not None and hooks.is_pending(value):
@@ -272,6 +279,9 @@ class Aliases:
         tagged = tagged or decoded_identities(group, objects)
         self.on_sync(version, tagged)
         tokens = {tag: keeper.lend(item, now).token for tag, item in tagged.items()}
+        for tag, array in column_arrays(objects).items():
+            kept = keeper.lend(array, now)
+            tokens[tag], kept.is_column = kept.token, True
         if any(_is_users[type(item)] and _has_noticed_end(item) for item in tagged.values()):
             self.mortal_ticket = self.mortal_ticket or 1
         for tag in tokens.keys() - healed:
@@ -357,14 +367,18 @@ class Aliases:
         """Keep and sample a call's objects. Return their tokens by number, and them as suspects."""
         keeper, written, tokens, lent = self._keeper, encoder.written_objects, {}, set()
         bases: Bases = {}
-        for number, item in _carried(encoder) if encoder.sealed else enumerate(encoder.objects):
+        columns = _columns(encoder) if encoder.sealed else {}
+        carried = _carried(encoder, columns) if encoder.sealed else enumerate(encoder.objects)
+        for number, item in carried:
             # A written object that no call has read has no copies.
             if _can_be_lent[type(item)] and (
                 number >= written or id(item) in keeper.by_id or keeper.has_relatives(item)
             ):
                 kept = keeper.lend(item, ticket, checksums.get(number) if checksums else None)
                 tokens[number] = kept.token
+                kept.is_column |= number in columns
                 if number < written:
+                    keeper.note_write(kept, ticket)
                     keeper.absorb_views(kept)
                 elif _is_users[type(item)] and _has_noticed_end(item):
                     self.mortal_ticket = ticket
@@ -460,8 +474,10 @@ class Aliases:
         self._catch_up(self._last_synced)
         with copies.lock:
             self._heals |= copies.has_copies(version)
-            is_behind = not copies.named_originals(version) <= keeper.by_token.keys()
-        if is_behind:
+            named = copies.named_originals(version)
+        if any(keeper.by_token[token].is_column for token in named & keeper.by_token.keys()):
+            self._catch_up(self._ticket)  # A later call's frame may share that column too.
+        if not named <= keeper.by_token.keys():
             self._catch_up(min(int(keeper.last_parting), self._link.next_ticket - 1))
         with copies.lock:
             if not (self._objects.held and copies.sources(version)):

@@ -17,12 +17,22 @@ import collections
 import itertools
 import marshal
 import threading
+import weakref
 import zlib
 from collections.abc import Container, Hashable, Iterable, Iterator
 from typing import Any
 
 from tessel.objects.sharing.arenas import Arena
-from tessel.objects.sharing.originals import Cause, Copy, Fault, Form, Holder, Original, Place
+from tessel.objects.sharing.originals import (
+    Cause,
+    Copy,
+    Fault,
+    Form,
+    Holder,
+    Memory,
+    Original,
+    Place,
+)
 from tessel.objects.sharing.twins import Given, Twins
 from tessel.values import arrays
 from tessel.values.codec import WHOLE
@@ -32,7 +42,7 @@ from tessel.values.report import OF_A_TABLE, Review, Run, View, Window
 from tessel.values.windows import Extent, may_overlap, nested, phantom
 
 #: Events. Each is a tuple of one of these, its time, and the other arguments of its method below.
-CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP, EXPOSE = range(11)
+CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP, EXPOSE, IN_PLACE = range(12)
 _CHUNK = 512  # Few, so that events are gone before the collector has moved them twice.
 _LOOSE_CHUNKS = 512  # About 20 MB. Beyond that, memory matters more than the time that zlib takes.
 Tokens = dict[int, int]  #: By tag.
@@ -96,12 +106,13 @@ class Copies:
         self.fault: Fault = ()  #: For the first stale copy that was used.
         self.sound_until = float("inf")  #: The time of that use, or of the confusion.
         self._holders: dict[int, Holder] = {}  # By version.
+        self._memories = weakref.WeakValueDictionary[Hashable, Memory]()  # By anchor.
         self._synced: dict[int, Tokens] = {}  # For syncs still in the log.
         self._suspects: dict[int, Place] = {}  # Synced copies that were set aside, by token.
         self._handlers: list[Any] = [
             *(self._call, self._sync, self._script_changed),
             *(self._gone, self._merged, self._adjoined, self._overwritten),
-            *(self._woken, self._swept, self._dropped, self._exposed),
+            *(self._woken, self._swept, self._dropped, self._exposed, self._in_place),
         ]
 
     def advance(self, settled: int) -> float:
@@ -257,6 +268,9 @@ class Copies:
         for version, old, place, to, tag, view in objects(review.shares):
             key, base = (old, None) if version else (tokens[old], bases.get(old))
             for source, form in place or self._originate(ticket, version, key, base, cause):
+                if to == ticket:
+                    form.original.memory.framed = (cause,)
+                    continue
                 copy = made.setdefault((source, to), Copy(cause))
                 if view is None:
                     copy.set_name(form, (base and base[2]) or source.name_of(form))
@@ -276,6 +290,7 @@ class Copies:
             self._enter(ticket, version, key, *place[0])
         else:
             original.anchor = self._anchor(key, base)
+            original.memory = self._memories.setdefault(original.anchor[0], original.memory)
             self.in_script[key] = place
             original.whole.named[key] = original.home
             original.whole.name_heir(key)
@@ -308,7 +323,7 @@ class Copies:
                     self._refuse_if_stale(copy, form)
                 if tag not in tokens:
                     form.note_end(copy, time)
-                elif form.leaver is not copy:
+                elif _current([(copy, form)]):
                     self.in_script.setdefault(tokens[tag], []).append((copy, form))
                     form.named[tokens[tag]] = copy
                     form.name_heir(tokens[tag])
@@ -316,6 +331,12 @@ class Copies:
 
     def _script_changed(self, since: float, token: int) -> None:
         self._change(self.in_script.get(token, []), since)
+
+    def _in_place(self, since: float, tokens: list[int]) -> None:
+        """A synced view sees a write, which pandas keeps from it if two frames have the memory."""
+        for token in tokens:
+            for _, form in _current(self.in_script.get(token, [])):
+                self.fault = self.fault or form.original.memory.framed
 
     def _gone(self, time: float, token: int) -> None:
         was_unseen = self._suspects.pop(token, None)
@@ -385,7 +406,9 @@ class Copies:
     def _change(self, place: Place, since: float) -> None:
         for copy, form in _current(place):
             self._refuse_if_stale(copy, form)
-            for other in form.original.overlapping(form):
+            if (is_apart := form.original.memory.framed) and form.original.anchor:
+                self._memories.pop(form.original.anchor[0], None)
+            for other in () if is_apart else form.original.overlapping(form):
                 if (rival := other.note_change(copy, since)) is not None:
                     self.fault = self.fault or form.blame(copy, rival)
             form.leaver = copy
@@ -402,4 +425,9 @@ def _acts_at(event: tuple[Any, ...]) -> float:
 
 
 def _current(place: Place) -> Place:
-    return [(copy, form) for copy, form in place if form.leaver is not copy]
+    return [
+        (copy, form)
+        for copy, form in place
+        if form.leaver is not copy
+        if copy.may_be_scripts or not form.original.memory.framed
+    ]

@@ -22,7 +22,7 @@ from tessel.cpython.instances import own_dict
 from tessel.objects.renaming.census import owner_of
 from tessel.objects.renaming.memory import Region, is_array, is_covered, layout_of
 from tessel.objects.renaming.objects import Objects
-from tessel.objects.sharing.copies import ADJOIN, CHANGE, GONE, MERGE
+from tessel.objects.sharing.copies import ADJOIN, CHANGE, GONE, IN_PLACE, MERGE
 from tessel.objects.sharing.originals import view_numbers
 from tessel.values._digest import Sample, digest, doubtful
 from tessel.values.outlines import array_outline, is_same, is_small, outline, take_digest
@@ -38,7 +38,7 @@ _YOUNG_CALLS, _FIRST_SWEEP = 3, 16
 class Kept(Sample):
     __slots__ = (
         *("base", "has_lent_its_dict", "is_over_a_buffer", "key", "lent", "outline", "token"),
-        *("encoded", "views"),
+        *("encoded", "is_column", "synced_views", "views"),
     )
 
     def __init__(self, instance: object, token: int) -> None:
@@ -48,6 +48,8 @@ class Kept(Sample):
         self.lent = 0.0  #: When a copy of it may last have been made.
         self.is_over_a_buffer = False  #: Its memory is an object's that the script can change.
         self.has_lent_its_dict = False  #: A sync has put its `__dict__` into a result.
+        self.is_column = False  #: It is an array inside a frame.
+        self.synced_views: tuple[weakref.ref[Any], ...] = ()  #: Results that lie in its columns.
         self.base: Kept | None = None
         self.views: dict[object, Kept] | None = None
         self.key: object = None  #: Its own among the views of its base.
@@ -102,6 +104,14 @@ class Keeper:
         is_trapped = type(view) in native.real_types
         views[number] = self._objects.peek(view, None, refer) if is_trapped else refer(view)
 
+    def _is_in_use(self, view: weakref.ref[Any]) -> bool:
+        kept = self.by_id.get(id(view()))
+        return any(map(self._is_named, _family(kept))) if kept else view() is not None
+
+    def note_write(self, kept: Kept, time: float) -> None:
+        if kept.is_column and kept.root.synced_views:
+            self._log((IN_PLACE, time, [each.token for each in _family(kept.root)]))
+
     def view_numbered(self, number: int) -> Any:
         return reference() if (reference := self._numbered.get(number)) else None
 
@@ -144,8 +154,11 @@ class Keeper:
         if found is not kept.outline and found != kept.outline:
             if kept.outline is not None and not is_same(kept.outline, found, instance):
                 since = kept.sampled + (0 if is_trapped and kept.saw_write else TICK / 2)
+                self.note_write(kept, since)
                 self._log((CHANGE, since, kept.token))
             kept.outline, kept.encoded = found, None
+        if kept.is_column and (views := kept.root.synced_views):
+            kept.root.synced_views = tuple(filter(self._is_in_use, views))
         kept.encoded = encoded or kept.encoded
         kept.sampled, kept.saw_write = time, time == self.last_writer
 
