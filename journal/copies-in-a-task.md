@@ -42,6 +42,4 @@ Seconds on four slots, before and after in turn, on a very busy machine (a load 
 The calls of the last row run twice, and one at a time.
 The third row seems to be noise: 4,800 such steps alone took 1.54, 1.65 and 2.24 before, and 1.46, 2.45 and 1.68 after.
 
-## Not solved
-
-The memory of the script's pandas columns is not followed. Frames share it until one is written, so to follow it as an array's would refuse ordinary scripts.
+For pandas columns, see [views of columns](views-of-columns.md).

@@ -44,6 +44,24 @@ def test_members_run_once_and_do_not_wait_for_each_other(cluster, tmp_path):
     assert sorted(member for member, _ in study.runs()) == [*range(15)]
 
 
+def test_members_that_return_columns_run_once_and_side_by_side(cluster, tmp_path):
+    source = (
+        ENSEMBLE.replace("== 12", "== 0")
+        .replace("import os,", "import pandas, os,")
+        .replace("[[1.5], [2.5]]", 'pandas.DataFrame({{"a": [1.5]}})')
+        .replace("params=params", "params=None")
+        .replace(
+            'return model["size"]', 'return params.a if model["member"] % 2 else params.a.values'
+        )
+    )
+    study = Study(tmp_path, "params", source)
+    with study.start(cluster) as running:
+        running.wait_for((study.notes / "runs").exists, "a member")
+        running.wait_for(lambda: len(study.runs()) > 2, "two members beside the first")
+        study.finish(running)
+    assert sorted(member for member, _ in study.runs()) == [*range(15)]
+
+
 def test_a_resume_keeps_calls_that_had_to_run_again(cluster, tmp_path):
     study = Study(tmp_path, MIXED, ENSEMBLE)
     with study.start(cluster) as running:

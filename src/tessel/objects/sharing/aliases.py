@@ -474,10 +474,11 @@ class Aliases:
         self._catch_up(self._last_synced)
         with copies.lock:
             self._heals |= copies.has_copies(version)
-            named = copies.named_originals(version)
-        if any(keeper.by_token[token].is_column for token in named & keeper.by_token.keys()):
+            is_behind = not copies.named_originals(version) <= keeper.by_token.keys()
+            heirs = copies.heirs(version) & keeper.by_token.keys()
+        if any(keeper.by_token[token].is_column for token in heirs):
             self._catch_up(self._ticket)  # A later call's frame may share that column too.
-        if not named <= keeper.by_token.keys():
+        if is_behind:
             self._catch_up(min(int(keeper.last_parting), self._link.next_ticket - 1))
         with copies.lock:
             if not (self._objects.held and copies.sources(version)):

@@ -144,6 +144,10 @@ class Copies:
         """Return their tokens, as of where the log is."""
         return {token for one in self._originals(version) for token in one.whole.named}
 
+    def heirs(self, version: int) -> set[int]:
+        """Return the tokens of the objects that a sync could put in place of its copies."""
+        return {token for one in self._originals(version) for token in one.whole.heirs}
+
     def sources(self, version: int, own: Container[int] = ()) -> set[int]:
         """Return the others that may hold the script's own objects, of which this has copies.
 
