@@ -108,4 +108,4 @@ def test_early_imports_alone_make_no_resume_ask_about_anothers_file(tmp_path):
     assert "AssertionError" in PYTHON.run(work).stderr
     (tmp_path / "stop").unlink()
     outcome = PYTHON.run(work)
-    assert outcome.status == 0, str(outcome)
+    assert outcome.status == 0 and "notes changed with no record" in outcome.stderr, str(outcome)

@@ -3,9 +3,12 @@
 import os
 import re
 import stat
+import sys
 import tempfile
 from bisect import bisect
 from collections.abc import Iterator, Sequence
+from inspect import getattr_static
+from itertools import takewhile
 from pathlib import Path
 
 from tessel.intercept import looked_up, observer
@@ -18,7 +21,7 @@ from tessel.undo.seals import Seal
 
 #: These only widen the search to after the run's end, and so can only make a resume ask more.
 _LAUNCHERS = frozenset(("srun", "sbatch", "salloc", "ssh", "qsub", "bsub"))
-_EARLY = "early-libraries"
+_EARLY, _EARLY_MODULES = "early-libraries", "early-modules"
 _CHOICES = (
     "To undo the rest and run the script again, add --undo. To go on from the files as they are, as"
     " Python would, add --keep"
@@ -45,6 +48,13 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
             )
         if unseen:
             notify(f"{started}, whose work Tessel cannot see. That is not undone, and is repeated")
+    elif run.noted(_EARLY_MODULES) and (
+        odd := set(_unexplained(run, records, seal, is_open_ended=seal.is_late))
+    ):
+        notify(
+            f"{named(odd)} changed with no record, which is taken for someone else's work. If a C"
+            " function that was looked up before `import tessel` did that, it is repeated"
+        )
     if not remote:
         return
     if (marker := _marker(records, remote)) and not choice.undo:
@@ -68,8 +78,16 @@ def note_early_libraries(run: LoggedRun) -> None:
             is_users = not files.is_within(path, spared) and files.is_file(path)
             if is_users and re.search(rb"\0dlv?sym\0", Path(path).read_bytes()):
                 run.note(_EARLY, path)
+        earlier = takewhile(lambda pair: pair[0] != "tessel", sys.modules.copy().items())
+        if compiled := [name for name, module in earlier if _can_keep_addresses(name, module)]:
+            run.note(_EARLY_MODULES, compiled[0])
         if looked_up.may_be_left():
             run.note(_EARLY, "a function of libc before `import tessel`")
+
+
+def _can_keep_addresses(name: str, module: object) -> bool:
+    is_compiled = str(getattr_static(module, "__file__", "")).endswith(".so")
+    return name == "_ctypes" or (is_compiled and name not in sys.stdlib_module_names)
 
 
 def has_effects(run: LoggedRun) -> bool:
