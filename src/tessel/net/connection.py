@@ -30,7 +30,7 @@ from tessel.net.background import spawn
 from tessel.net.tls import client_context, server_context
 from tessel.protocol.framing import Address, FrameReader, Message, ProtocolError, append_frame
 
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 KEEP_ALIVE_SECONDS = 1.0
 SILENCE_LIMIT_BEATS = 5
 CONNECT_SECONDS = 5.0

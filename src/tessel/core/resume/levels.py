@@ -16,6 +16,8 @@ MENDED = {
     " environment of MPI and threads",
     2: "files' times, variables that tasks set, files that a library reads once, and what an"
     " object's pickle leaves out",
+    3: "libraries' caches, cached properties, objects and NaNs that arguments share, and variables"
+    " that programs read",
 }
 
 
