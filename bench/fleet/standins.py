@@ -17,7 +17,8 @@ import msgspec
 
 from tessel.net.cluster import Cluster
 from tessel.net.loop import run_and_exit
-from tessel.node.main import DataDirectory, serve_node
+from tessel.node.directory import DataDirectory
+from tessel.node.main import serve_node
 from tessel.node.workers import WorkerPool
 from tessel.protocol.heads import Member
 from tessel.protocol.work import Body, Finished

@@ -20,7 +20,7 @@ from tessel.launch.processes import lock
 from tessel.net.certificates import make_certificates
 from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings
 from tessel.node import memory
-from tessel.node.main import DataDirectory
+from tessel.node.directory import DataDirectory
 from tessel.system.errors import ClusterError
 from tests.cluster.heads import is_alive, refusal
 from tests.support.commands import tessel

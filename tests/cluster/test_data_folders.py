@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from tessel.head.main import run_head
-from tessel.node.main import DataDirectory
+from tessel.node.directory import DataDirectory
 from tessel.system.errors import ClusterError
 from tests.support.scripts import write_files
 
@@ -29,7 +29,7 @@ def test_a_node_refuses_a_folder_whose_path_is_too_long_for_its_workers(tmp_path
 
 def test_a_node_clears_what_any_release_left(tmp_path):
     left = ["packs-1/job/mark", "work/tmp_bcd1234/setup", f"work/{'0a' * 16}-x_cd1234/0/files/a"]
-    write_files(tmp_path, dict.fromkeys(left, ""))
+    write_files(tmp_path, dict.fromkeys([*left, "work/held-0123456789abcdef"], ""))
     assert not any(DataDirectory(tmp_path, 0).work.iterdir())
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from tessel.core.ledger import FORMAT
 from tessel.net.cluster import Cluster
 from tessel.net.head_client import HeadClient
-from tessel.node.main import STORE_FORMAT
+from tessel.node.directory import STORE_FORMAT
 from tests.support.clusters import running_cluster
 from tests.support.scripts import write_files
 

@@ -12,7 +12,7 @@ from tessel.core.hosts import Halt
 from tessel.core.ledger import Ledger, read_batches
 from tessel.core.master import Master, Spool
 from tessel.core.step import Outbox
-from tessel.node.main import DataDirectory
+from tessel.node.directory import DataDirectory
 from tessel.protocol.heads import JobRecord
 from tessel.store.disk import Disk
 from tessel.store.parts import checksum

@@ -17,7 +17,7 @@ IMPATIENT = """
 
         tessel.core.setbacks.STUCK_SECONDS = 4.0
     elif "tessel.cli.members" in sys.orig_argv:
-        from tessel.node.main import DataDirectory
+        from tessel.node.directory import DataDirectory
 
         def open_disk(directory, job, with_room=DataDirectory.open_disk):
             if os.path.exists(directory.path / "full"):

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 
-from tessel.node.main import DataDirectory
+from tessel.node.directory import DataDirectory
 from tessel.node.node import Node
 from tessel.protocol.heads import Member
 from tessel.protocol.nodes import Attach, Extent, Keep, Read, pack_number

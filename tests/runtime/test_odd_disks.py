@@ -11,7 +11,7 @@ from unittest import mock
 import pytest
 
 from tessel.node import ballast
-from tessel.node.main import DataDirectory
+from tessel.node.directory import DataDirectory
 from tessel.store import disk
 from tessel.store.layout import Allocator
 from tessel.store.parts import checksum, make_part

@@ -18,6 +18,7 @@ _GROUPS = {
         "graph": "graph",
     },
     "Clusters": dict.fromkeys(("up", "status", "down", "drain", "recover"), "cluster_commands"),
+    "Sharing": dict.fromkeys(("admit", "revoke", "accounts"), "account_commands"),
     "For other launchers": dict.fromkeys(("init", "head", "node"), "member_commands"),
 }
 _MODULES = {name: module for group in _GROUPS.values() for name, module in group.items()}

@@ -123,6 +123,7 @@ def drain_nodes(cluster: Cluster, names: list[str], machines: list[str]) -> list
 
     They drain together, so that none takes in what another gives up. Return their names.
     """
+    cluster.owners_settings()
     state = survey(cluster)
     nodes = state.nodes
     leaving = {node.name: node for node in _find(cluster, nodes, names, machines)}

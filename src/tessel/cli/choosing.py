@@ -5,7 +5,6 @@ import re
 from collections.abc import Callable
 
 from tessel.cli.survey import SHORT_ID, JobState
-from tessel.net.accounts import user_name
 from tessel.protocol.wording import harmless
 from tessel.system.errors import ClusterError
 
@@ -35,7 +34,7 @@ def matching(text: str, jobs: list[JobState], *, loosely: bool = False) -> list[
     ]
     for test in tests if text or loosely else []:
         if found := list(filter(test, jobs)):
-            found = [job for job in found if job.user == user_name()] or found
+            found = [job for job in found if job.is_ours] or found
             return [job for job in found if job.folder == os.getcwd()] or found
     return []
 

@@ -108,7 +108,7 @@ def recover(directory: Path, only: str | None) -> None:
     If only one sound disk is left, the latest records may be lost.
     """
     cluster = Cluster(directory)
-    settings = cluster.settings()
+    settings = cluster.owners_settings()
     if not settings.runs_etcd:
         raise ClusterError("this cluster's heads do not run etcd, so there is none to recover")
     if only is not None and only not in [head.name for head in settings.heads]:

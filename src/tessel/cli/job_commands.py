@@ -9,7 +9,6 @@ from tessel.cli.options import command, flag, number, option
 from tessel.cli.survey import SHORT_ID, JobState, all_jobs, ask_any_head, ask_heads, survey
 from tessel.launch import embedded
 from tessel.launch.plans import launcher_of
-from tessel.net.accounts import user_name
 from tessel.net.cluster import Cluster
 from tessel.protocol.heads import CancelJob, Overview, Survey
 from tessel.protocol.sizes import format_size
@@ -59,7 +58,7 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
     doubtful = [job for job in known if job.state == "stopped" and (job.id, job.epoch) in unheard]
     chosen = {job.id: job for job in (only_one(name, matching(name, known)) for name in names)}
     if every:
-        own = [job for job in known if job.user == user_name()]
+        own = [job for job in known if job.is_ours]
         chosen = {job.id: job for job in own if job.state != "running" and job not in doubtful}
         for job in filter(doubtful.__contains__, own):
             print(f"Left: {_may_be_alive(job)}")
@@ -74,7 +73,7 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
             embedded.discard_stopped(Path(job.cluster))
         else:
             ask_any_head(Cluster(directory), CancelJob(job.id, job.epoch, discard=True))
-        if job.folder:
+        if job.folder and not job.is_foreign:
             try:
                 undo.discard(job_of(job.folder, job.name), print_notice)
             except undo.Refused as refusal:
@@ -109,7 +108,7 @@ def _may_be_alive(job: JobState) -> str:
 
 
 def _check_owner(job: JobState, any_user: bool) -> None:
-    if job.user != user_name() and not any_user:
+    if not (job.is_ours or any_user):
         owner = repr(job.user) if job.user else "an unknown user"
         raise ClusterError(f"{job.id[:SHORT_ID]} belongs to {owner}; add --any-user if you mean it")
 
@@ -134,7 +133,7 @@ def logs(subject: str, directory: Path | None, lines: int) -> None:
         directory = Path(only_one(subject, matching(subject, all_jobs(None), loosely=True)).cluster)
         subject = ""  # All that an embedded cluster does is for its one job.
     cluster = Cluster(directory)
-    names = list(cluster.settings().members)
+    names = list(cluster.owners_settings().members)
     if subject in names:
         names = [subject]
     elif subject:

@@ -1,5 +1,6 @@
 """Commands with which any other launcher can build a cluster."""
 
+import os
 import re
 import socket
 from pathlib import Path
@@ -47,7 +48,8 @@ def init(
     _check_ports(plans)
     if tls is False:  # Even on loopback, since accounts can share such a cluster.
         raise ClusterError("`init` always makes TLS, or others could listen in; leave --no-tls out")
-    cluster.save(Settings(launcher="other", tls=True, heads=plans, site_etcd=site, data=data))
+    settings = Settings(launcher="other", tls=True, heads=plans, site_etcd=site, data=data)
+    cluster.save(replace(settings, owner=os.geteuid()))
     for plan in plans:
         print(f"On {plan.host}: tessel head --cluster {directory} --name {plan.name}")
 
@@ -64,7 +66,7 @@ def head(directory: Path, name: str | None, data_dir: Path | None) -> None:
     if not cluster.exists() and name is None:
         cluster.check_unused()
         cluster.save(Settings(launcher="other", heads=[HeadPlan("head0")]))
-    plans = {plan.name: plan for plan in cluster.settings().heads}
+    plans = {plan.name: plan for plan in cluster.owners_settings().heads}
     if name is None and len(plans) == 1:
         [name] = plans
     if name not in plans:
@@ -93,7 +95,7 @@ def node(
     from tessel.cli.members import serve
 
     cluster, name = Cluster(directory), name or socket.gethostname()
-    settings = cluster.settings()
+    settings = cluster.owners_settings()
     if not _NAME.fullmatch(name):
         raise ClusterError(f"{name!r} cannot name a node; use letters, digits, `.`, `-` and `_`")
     known = settings.members.get(name, NodePlan(name, "", machine=name))

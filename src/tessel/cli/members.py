@@ -50,8 +50,10 @@ def serve(
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     try:
-        for folder in data_dir.parent, data_dir:
-            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        data_dir.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if settings.data and data_dir == cluster.data_dir(plan.name):
+            _check_not_planted(cluster, data_dir.parent)
+        data_dir.mkdir(mode=0o700, exist_ok=True)
     except OSError as error:
         raise ClusterError(f"cannot make the data folder {data_dir}: {error.strerror}") from None
     plan = replace(plan, host=plan.host or own_address(_other_hosts(settings)))
@@ -78,6 +80,13 @@ def serve(
         store_limit=plan.store_size,
         local=make_local_folder(settings, plan),
     )
+
+
+def _check_not_planted(cluster: Cluster, folder: Path) -> None:
+    """Under /tmp, say, another account may have made it first, and could then lead us anywhere."""
+    maker, owners = folder.lstat().st_uid, (0, os.geteuid(), cluster.path.stat().st_uid)
+    if folder.parent.stat().st_mode & 0o022 and maker not in owners:
+        raise ClusterError(f"{folder} belongs to account {maker}, and not to the owner; remove it")
 
 
 def _other_hosts(settings: Settings) -> list[str]:

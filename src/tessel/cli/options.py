@@ -55,7 +55,8 @@ def cluster(default: str = "") -> Option:
         metavar="DIR",
         default=named,
         required=not (default or named),
-        help=f"the cluster's directory (default: $TESSEL_CLUSTER{default and ', or '}{default})",
+        help="the cluster's directory, or your credential for it"
+        f" (default: $TESSEL_CLUSTER{default and ', or '}{default})",
     )
 
 

@@ -230,6 +230,8 @@ class _Screen:
 
 def _running(text: str, directory: Path | None) -> JobState:
     job = only_one(text, running_first(matching(text, all_jobs(directory), loosely=True)))
+    if job.is_foreign:
+        raise ClusterError(f"only {job.user}'s credential opens the job {job.id[:SHORT_ID]}")
     if job.address is None:
         state = "has finished" if job.state == "kept" else "is not running; its command resumes it"
         raise ClusterError(f"the job {job.id[:SHORT_ID]} {state}")

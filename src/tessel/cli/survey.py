@@ -72,6 +72,16 @@ class JobState(msgspec.Struct):
     insight: Insight | None = None
     address: Address | None = None  #: Its master's.
     folder: str = ""  #: Where its latest run began, if that is known.
+    account: str = ""  #: Its tag, if the job is an admitted account's.
+
+    @property
+    def is_foreign(self) -> bool:
+        """The owner is looking at an admitted account's job, whose paths may be anything."""
+        return bool(self.account) and not Cluster(Path(self.cluster)).is_credential
+
+    @property
+    def is_ours(self) -> bool:
+        return not self.is_foreign if self.account else self.user == user_name()
 
     @property
     def short_name(self) -> str:
@@ -162,14 +172,14 @@ def ask_heads(
     return asyncio.run(ask())
 
 
-def ask_any_head(cluster: Cluster, question: wire.Question) -> None:
+def ask_any_head(cluster: Cluster, question: wire.Question) -> wire.Answer:
     """Ask until the outcome is known. Raises Fenced or ConnectionError."""
 
-    async def ask() -> None:
+    async def ask() -> wire.Answer:
         with contextlib.closing(HeadClient(cluster)) as client:
-            await client.ask(question)
+            return await client.ask(question)
 
-    asyncio.run(ask())
+    return asyncio.run(ask())
 
 
 def _lists_jobs(answers: dict[str, wire.Answer]) -> bool:
@@ -243,7 +253,7 @@ def _jobs(cluster: Cluster, overviews: list[wire.Overview], stored: Counter[str]
         state = "kept" if job.kept else state
         figures = msgspec.structs.asdict(view.status) if view.status else {}
         known = job.id, job.title or title_of(job.name), job.user, state, job.epoch, job.opened
-        figures |= {"folder": _shown(job.folder)}
+        figures |= {"folder": _shown(job.folder), "account": job.account}
         jobs[job.id] = JobState(*known, where, stored[job.id], **figures)
     for stray in sorted({job_id for overview in overviews for job_id in overview.strays}):
         jobs.setdefault(stray, JobState(stray, "", "", "unknown", 0, 0, where, stored[stray]))

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 import msgspec
 
 from tessel.cli.survey import SHORT_ID, HeadState, JobState, NodeState
+from tessel.protocol.accounts import Admission
 from tessel.protocol.sizes import format_size
 from tessel.protocol.wording import harmless, plural
 
@@ -50,6 +51,19 @@ def show_jobs(jobs: list[JobState]) -> None:
         return
     headings = ["JOB", "USER", "STATE", "STARTED", "DONE", "RUNNING", "FAILED", "STORED"]
     _show([*headings, "FOLDER", "NAME"], map(_job_row, sorted(jobs, key=lambda job: job.opened)))
+
+
+def show_accounts(admissions: list[Admission]) -> None:
+    if not admissions:
+        print("No account has been admitted.")
+        return
+    ordered = sorted(admissions, key=lambda one: (one.account.user, one.serial))
+    _show(["USER", "RUNS AS", "STATE"], map(_account_row, ordered))
+
+
+def _account_row(admission: Admission) -> list[object]:
+    account, state = admission.account, "revoked" if admission.is_revoked else "admitted"
+    return [account.user, account.ids[0] if account.ids else "the owner", state]
 
 
 def _state(node: NodeState) -> str:

@@ -155,7 +155,9 @@ def _site_login(site: SiteEtcd) -> dict[str, str] | None:
 async def _listen(cluster: Cluster, plan: HeadPlan, head: Head) -> None:
     address, credentials = (listening_address(plan.host), plan.port), cluster.credentials()
     try:
-        _, port = await listen(address, credentials, wire.ToHead, head.accept)
+        _, port = await listen(
+            address, credentials, wire.ToHead, head.accept, on_card=head.admissions.on_card
+        )
     except OSError as error:
         raise ClusterError(f"cannot listen as {plan.host}:{plan.port}: {error}") from None
     cluster.publish_address(plan.name, (plan.host, port))

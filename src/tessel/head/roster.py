@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 
 from tessel.net.connection import Connection
 from tessel.protocol import heads as wire
+from tessel.protocol.accounts import Admission
 
 SETTLING_SECONDS = 4.0  #: Several times a node's longest wait between attempts to connect.
 _BATCH_SECONDS = 0.05
@@ -29,6 +30,7 @@ class _Node:
     connection: Connection
     status: wire.NodeStatus = field(default_factory=lambda: wire.NodeStatus(0, 0, 0, {}))
     probe: int = 0  # The latest that it has answered.
+    admissions: list[Admission] = field(default_factory=list)  # That it has been sent.
 
 
 class Roster:
@@ -65,7 +67,7 @@ class Roster:
                 self._paired_at = self._loop.time()
         elif node.presence.started == presence.started:
             del self._names[node.connection]
-            node.presence, node.connection = presence, connection
+            node.presence, node.connection, node.admissions = presence, connection, []
         else:
             connection.send(wire.NameTaken(node.presence))
             return
@@ -138,6 +140,12 @@ class Roster:
         for node in self._live.values():
             if to_all or not epochs.keys().isdisjoint(node.status.orphaned):
                 node.connection.send(wire.RunsCancelled(epochs))
+
+    def announce_admissions(self, admissions: list[Admission]) -> None:
+        for node in self._live.values():
+            if node.admissions != admissions:
+                node.connection.send(wire.Admitted(admissions))
+            node.admissions = admissions
 
     async def refresh(self) -> None:
         """Ask every node for its figures, and wait a short while for the slowest."""

@@ -12,6 +12,8 @@ import socket
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from tessel.head import rights
+from tessel.head.admissions import Admissions
 from tessel.head.caretakers import Caretakers
 from tessel.head.grants import Grants
 from tessel.head.kept import surplus
@@ -22,6 +24,7 @@ from tessel.net.cluster import Cluster
 from tessel.net.connection import Connection
 from tessel.net.head_client import HeadClient
 from tessel.protocol import heads as wire
+from tessel.protocol.accounts import Admission
 from tessel.records.jobs import Jobs
 from tessel.records.store import StoreUnavailable
 
@@ -41,6 +44,8 @@ class Head:
         """`keeper` looks after this head's etcd member, if it has one."""
         self._name, self._data_dir = name, data_dir
         self._jobs, self._keeper = jobs, keeper
+        self.admissions = Admissions(cluster, self.accept)
+        self._owner = cluster.settings().owner
         self._format_checked = False
         self._roster = Roster()
         self._grants = Grants(self._roster)
@@ -81,9 +86,11 @@ class Head:
         await asyncio.gather(*self._replies, return_exceptions=True)
 
     def _take(self, connection: Connection, message: wire.ToHead) -> None:
+        if admission := self.admissions.holders.get(connection):
+            message = rights.allowed_message(admission, message)
         match message:
             case wire.Ask() if not self._is_stopping:
-                self._replies.add(reply := spawn(self._reply(connection, message)))
+                self._replies.add(reply := spawn(self._reply(connection, message, admission)))
                 reply.add_done_callback(self._replies.discard)
             case wire.NodeReport():
                 self._roster.report(connection, message)
@@ -97,13 +104,20 @@ class Head:
                 self._roster.watch(connection)
 
     def _drop(self, connection: Connection) -> None:
+        self.admissions.holders.pop(connection, None)
         self._masters.drop(connection)
         self._grants.drop(connection)
         self._roster.drop(connection)
 
-    async def _reply(self, connection: Connection, ask: wire.Ask) -> None:
+    async def _reply(
+        self, connection: Connection, ask: wire.Ask, admission: Admission | None
+    ) -> None:
         try:
-            answer = await self._answer(ask.question)
+            if admission:
+                answer = await self._answer(rights.allowed_question(admission, ask.question))
+                answer = rights.allowed_answer(admission.account, answer)
+            else:
+                answer = await self._answer(ask.question)
         except wire.Fenced as error:
             answer = wire.Refused(str(error))
         except StoreUnavailable as error:
@@ -122,23 +136,26 @@ class Head:
                 await self._count_departures()
                 outdated = await (await self._records()).append(job, position, entry, departures)
                 return outdated or wire.Done()
+            case wire.Fold(job, volume, is_doubted=True):
+                await (await self._records()).fold_doubted(job, volume)
             case wire.Fold(job, volume):
                 await (await self._records()).fold(job, volume)
             case wire.CheckEpoch(job):
                 await (await self._records()).check(job)
             case wire.ReadLedger(job_id, first):
                 return wire.Page(*await (await self._records()).read(job_id, first))
-            case wire.FindJob(name, user):
-                return wire.Found(await (await self._records()).find(name, user))
-            case wire.ListJobs(user):
+            case wire.FindJob(name, user, account):
+                return wire.Found(await (await self._records()).find(name, user, account))
+            case wire.ListJobs(user, account):
                 jobs = await (await self._records()).unfinished()
-                return wire.Listed([job for job in jobs if job.user == user])
+                return wire.Listed([j for j in jobs if (j.user, j.account) == (user, account)])
             case wire.OpenJob(name, user):
+                self._check_is_owner(question)
                 await self._check_not_forgotten(question)
                 if opened := await (await self._records()).open(question):
                     log.info("job %s: %r began run %d of %r", opened.id, user, opened.epoch, name)
                     return wire.Opened(opened)
-                return await self._answer(wire.FindJob(name, user))
+                return await self._answer(wire.FindJob(name, user, question.account))
             case wire.FinishJob(job, keep=True):
                 await (await self._records()).keep(job)
                 log.info("job %s: finished, and kept for --reuse", job.id)
@@ -152,6 +169,12 @@ class Head:
                 log.info("job %s: %s", job_id, "discarded" if discard else "cancelled")
             case wire.Survey(nodes, seconds):
                 return await self._overview(nodes, seconds)
+            case wire.Admit(admission):
+                await (await self._records()).admit(admission)
+                deed = "revoked" if admission.is_revoked else "admitted"
+                log.info("account %s: %s", admission.account.user, deed)
+            case wire.ListAdmitted():
+                return wire.Admitted(await self._read_admissions())
             case wire.DrainNode():
                 self._roster.drain(question)
             case wire.AskStanding() if self._keeper is not None:
@@ -168,6 +191,20 @@ class Head:
             self._format_checked = True
         return self._jobs
 
+    async def _read_admissions(self) -> list[Admission]:
+        admissions = await self.admissions.read(await self._records())
+        self._roster.announce_admissions(admissions)
+        return admissions
+
+    def _check_is_owner(self, request: wire.OpenJob) -> None:
+        """Whoever has the key could lie. This keeps anyone from acting as the owner unawares."""
+        if self._owner is None or request.account or request.uid in (0, self._owner, os.geteuid()):
+            return
+        raise wire.Fenced(
+            f"this cluster's key is for its owner, account {self._owner}, and your tasks would not"
+            f" run as you. Ask for a credential of your own: `tessel admit {request.user}`"
+        )
+
     async def _check_not_forgotten(self, request: wire.OpenJob) -> None:
         """A recovery or old disks may have lost a whole job. Its done tasks must not run again."""
         records = await self._records()
@@ -181,7 +218,10 @@ class Head:
                 "the heads have been recovered, and the nodes have yet to say which jobs they hold;"
                 f" {roster.live_count} are up"
             )
-        for job_id in await records.forgotten(request, roster.stored_jobs()):
+        own = (
+            job for job in roster.stored_jobs() if self.admissions.tag_of(job) == request.account
+        )
+        for job_id in await records.forgotten(request, own):
             if not request.fresh:
                 raise wire.Fenced(
                     "the heads have lost the records of this job, and the nodes still hold its"
@@ -219,6 +259,7 @@ class Head:
     async def _sweep(self) -> None:
         stored = self._roster.stored_jobs()  # First, so that no new job can look like a stray.
         jobs = await (await self._records()).unfinished()
+        await self._read_admissions()
         await self._tell_fenced({(job.id, job.epoch) for job in jobs if not job.cancelled})
         self._roster.announce_cancelled({job.id: job.epoch for job in jobs if job.cancelled})
         await self._drop_surplus(jobs)

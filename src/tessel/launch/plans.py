@@ -4,6 +4,7 @@ What is not asked for stays as it was. Nodes are added but never dropped, since 
 """
 
 import itertools
+import os
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -41,13 +42,13 @@ class Wishes:
 
 
 def launcher_of(cluster: Cluster) -> Launcher:
-    return _LAUNCHERS[cluster.settings().launcher](cluster)
+    return _LAUNCHERS[cluster.owners_settings().launcher](cluster)
 
 
 def plan(cluster: Cluster, wishes: Wishes) -> Settings:
     if wishes.hosts and wishes.slurm:
         raise ClusterError("give --hosts or --slurm, not both")
-    old = cluster.settings() if cluster.exists() else None
+    old = cluster.owners_settings() if cluster.exists() else None
     kind: LauncherName = "ssh" if wishes.hosts else "slurm" if wishes.slurm else "local"
     if old is not None:
         _check_unchanged(cluster, old, kind, wishes)
@@ -122,7 +123,12 @@ def _new_settings(
     heads = _LAUNCHERS[kind](cluster).plan_heads(machines, count, with_etcd)
     tls = kind != "local" if wishes.tls is None else wishes.tls
     return Settings(
-        launcher=kind, tls=tls, heads=heads, site_etcd=wishes.site_etcd, data=wishes.data
+        launcher=kind,
+        tls=tls,
+        heads=heads,
+        site_etcd=wishes.site_etcd,
+        data=wishes.data,
+        owner=os.geteuid(),
     )
 
 

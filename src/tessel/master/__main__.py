@@ -32,7 +32,6 @@ from tessel.master.loans import Loans
 from tessel.master.observer import Observer
 from tessel.master.staging import Staging
 from tessel.master.stderr import StderrRelay
-from tessel.net.accounts import user_name
 from tessel.net.background import spawn
 from tessel.net.cluster import Cluster
 from tessel.net.connection import Connection, adopt, listen
@@ -168,7 +167,8 @@ class MasterProcess:
             self._event(Master.on_script, message)
 
     async def _start(self, start: script.Start) -> None:
-        cluster, user = Cluster(Path(start.cluster)), user_name()
+        cluster = Cluster(Path(start.cluster))
+        user = cluster.user()
         credentials, self._heads = cluster.credentials(), HeadClient(cluster)
         name, job = await self._heads.open_wanted(
             start.job, start.name, user, start.fresh, self._notify

@@ -2,6 +2,8 @@
 
 It only reads the ledger, adds copies and gives up third ones, so it needs no epoch. It can't
 disturb a master that was merely paused or that starts meanwhile, which checks all copies anew.
+
+An admitted account can put anything in its ledger, so that is never read as root.
 """
 
 import asyncio
@@ -19,13 +21,19 @@ from tessel.core.hosts import Host
 from tessel.core.ledger import read_batches
 from tessel.core.resume import load_packs
 from tessel.core.step import Outbox
+from tessel.launch.accounts import start_as
 from tessel.master.dialer import Dialer
 from tessel.net.cluster import Cluster
 from tessel.net.head_client import Fenced, HeadClient
 from tessel.net.loop import run_and_exit
-from tessel.protocol.heads import Member, Overview, Survey
+from tessel.protocol.accounts import Admission
+from tessel.protocol.heads import Admitted, ListAdmitted, Member, Overview, Survey
 from tessel.protocol.nodes import Attach, Attached, FromNode, Held
+from tessel.protocol.wording import harmless
+from tessel.system.errors import ClusterError
 
+GIVES_WAY, SHORT_STATUS = "gives-way", 3
+_FOR_AN_ACCOUNT = "tessel.master.account_caretaker"
 _SURVEY_SECONDS = 10.0
 _ROOM_PARTS = 4  # A job's third copies must fit in one of this many parts of the nodes' room.
 _TICK_SECONDS = 0.1
@@ -93,6 +101,12 @@ async def repair(cluster: Cluster, job: str, *, gives_way: bool = False) -> bool
     """Return whether the job now has two copies of all that it needs."""
     # It is fenced if the job has ended.
     with contextlib.closing(HeadClient(cluster)) as heads, contextlib.suppress(Fenced):
+        if not cluster.is_credential:
+            admitted = await heads.ask(ListAdmitted())
+            assert isinstance(admitted, Admitted)
+            for admission in admitted.admissions:
+                if admission.account.owns(job):
+                    return await _repair_as(cluster, admission, job, *[GIVES_WAY] * gives_way)
         entries = await heads.read(job)
         answers = (await heads.ask_all(Survey(nodes=True), _SURVEY_SECONDS)).values()
         views = [view for one in answers if isinstance(one, Overview) for view in one.nodes]
@@ -119,6 +133,15 @@ async def repair(cluster: Cluster, job: str, *, gives_way: bool = False) -> bool
         dialer.hang_up()
         return is_safe
     return True
+
+
+async def _repair_as(cluster: Cluster, admission: Admission, job: str, *words: str) -> bool:
+    process = start_as(cluster, admission, _FOR_AN_ACCOUNT, job, *words, runs_tasks=False)
+    printed, _ = await asyncio.to_thread(process.communicate)
+    if process.returncode not in (0, SHORT_STATUS):
+        last_line = printed.decode(errors="replace").strip().rpartition("\n")[2]
+        raise ClusterError(f"the caretaker of job {job} failed: {harmless(last_line)}")
+    return not process.returncode
 
 
 async def main(cluster: Cluster, job: str) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection
 from typing import Protocol
 
 from tessel.core.hosts import Halt, Host
-from tessel.net.connection import Connection, Credentials
+from tessel.net.connection import Connection, Credentials, Unwelcome
 from tessel.net.dials import Dials
 from tessel.protocol.framing import Address, Message, ProtocolError
 from tessel.protocol.heads import Member
@@ -97,7 +97,7 @@ class Dialer:
                 if self._refusals[member.address] < _MAX_REFUSALS:
                     await self._converse(member)
             except ProtocolError as error:
-                self._on_refusal(member, f"cannot work with node {name}: {error}")
+                self._on_refusal(member, error)
             except OSError:
                 pass
             if name in self._members:
@@ -106,12 +106,15 @@ class Dialer:
                 del self._refusals[member.address]  # It may return at the same one.
         del self._tasks[name]
 
-    def _on_refusal(self, member: Member, reason: str) -> None:
+    def _on_refusal(self, member: Member, error: ProtocolError) -> None:
+        reason = f"cannot work with node {member.name}: {error}"
         self._refusals[member.address] += 1
         if self._refusals[member.address] < _MAX_REFUSALS:
             return
         if sum(self._refusals[m.address] < _MAX_REFUSALS for m in self._members.values()) >= 2:
             self._notify(reason)
+        elif isinstance(error, Unwelcome):
+            self._halt(Halt(reason))
         else:
             self._halt(Halt(f"{reason}. Every machine must run the same release of Tessel."))
 

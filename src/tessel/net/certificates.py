@@ -37,13 +37,25 @@ def make_certificates(folder: Path, hosts: list[str]) -> None:
     for name, draft in (AUTHORITY, authority), (CERTIFICATE, member):
         signed = draft.sign(authority_key, hashes.SHA256())
         write_durably(folder / name, signed.public_bytes(Encoding.PEM))
-    secret = member_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-    write_durably(folder / KEY, secret)
+    write_durably(folder / KEY, _secret(member_key))
 
 
-def _draft(subject: str, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+def make_lone_certificate(holder: str) -> str:
+    """Return a certificate that is its own authority, and its key. No member or etcd accepts it."""
+    key, name = ec.generate_private_key(ec.SECP256R1()), f"Tessel account {holder}"
+    signed = _draft(name, key, issuer=name).sign(key, hashes.SHA256())
+    return (signed.public_bytes(Encoding.PEM) + _secret(key)).decode()
+
+
+def _secret(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+
+
+def _draft(
+    subject: str, key: ec.EllipticCurvePrivateKey, issuer: str = _AUTHORITY_NAME
+) -> x509.CertificateBuilder:
     return x509.CertificateBuilder(
-        issuer_name=_name(_AUTHORITY_NAME),
+        issuer_name=_name(issuer),
         subject_name=_name(subject),
         public_key=key.public_key(),
         serial_number=x509.random_serial_number(),

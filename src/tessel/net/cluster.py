@@ -9,20 +9,28 @@
     run/ logs/      for each member started from this directory: its process, its log
     data/           the members' data directories, unless the settings name another place
 
+An admitted account has a file in place of the directory: settings with a `Credential` in them.
+
 Every script imports this module, so asyncio and ssl are left until credentials are asked for.
 """
 
+import contextlib
 import os
 import re
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import msgspec
 
+from tessel.net.accounts import user_name
+from tessel.protocol.accounts import Admission
 from tessel.protocol.framing import Address
 from tessel.system.durable import write_durably
 from tessel.system.errors import ClusterError
+from tessel.system.memory_files import private_memory_file
+from tessel.system.passage import let_others_pass
 
 if TYPE_CHECKING:
     from tessel.net.connection import Credentials
@@ -31,6 +39,7 @@ FORMAT = 1
 LOOPBACK = "127.0.0.1"
 LauncherName = Literal["local", "ssh", "slurm", "other"]
 STARTED_WITH = "started.json"
+_ENTRIES = "cluster.json", "key", "tls", "addresses", "founded", "run", "logs", "data"
 Port = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
 Amount = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -68,6 +77,21 @@ class SiteEtcd(msgspec.Struct, frozen=True):
     login: str | None = None  #: A file that holds `USER:PASSWORD`.
 
 
+class Credential(msgspec.Struct, frozen=True):
+    admission: Admission
+    key: str
+    directory: str  #: The cluster's, for the addresses of heads that have no fixed port.
+
+    def load(self) -> "Credentials":
+        from tessel.net.connection import Credentials
+
+        file = private_memory_file(self.admission.certificate.encode())
+        path = Path(f"/proc/{os.getpid()}/fd/{file.fileno()}")  # Carriers read it too.
+        credentials = Credentials(self.key.encode(), path, card=self.admission.card)
+        weakref.finalize(credentials, file.close)
+        return credentials
+
+
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     id: str = msgspec.field(default_factory=lambda: os.urandom(8).hex())
@@ -81,6 +105,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     addresses: list[str] = []  #: Of that job's machines, whose names need not resolve.
     data: str | None = None  #: The folder, on each machine, that holds the data directories.
     directory: str | None = None  #: Where ssh put this one on other machines, however it is named.
+    owner: int | None = None  #: The account that made it. Unknown before 0.4.0.
+    credential: Credential | None = None
 
     @property
     def members(self) -> dict[str, HeadPlan | NodePlan]:
@@ -125,12 +151,13 @@ def _faults(settings: Settings, written: dict[str, Any]) -> Iterator[str]:
 
 
 class Cluster:
-    """A cluster's private directory, or a copy of it."""
+    """A cluster's private directory, or a copy of it, or an account's credential for it."""
 
     def __init__(self, path: Path, settings_name: str = "cluster.json") -> None:
         self.path = Path(path).absolute()
         self.tls_folder = self.path / "tls"
-        self._settings_file = self.path / settings_name
+        self.is_credential = os.path.isfile(self.path)
+        self._settings_file = self.path if self.is_credential else self.path / settings_name
         self._credentials: Credentials | None = None
 
     def exists(self) -> bool:
@@ -140,7 +167,7 @@ class Cluster:
         """Refuse to make a cluster where it would overwrite or take over someone's files."""
         if self.path.is_file():
             raise ClusterError(f"{self.path} is a file; --cluster names a directory")
-        for name in "cluster.json", "key", "tls", "addresses", "founded", "run", "logs", "data":
+        for name in _ENTRIES:
             if (self.path / name).exists():
                 raise ClusterError(f"{self.path} already has a {name!r}; use a new directory")
 
@@ -182,9 +209,51 @@ class Cluster:
             raise self._damage(said) from None
         for fault in _faults(settings, msgspec.json.decode(text)):
             raise self._damage(fault)
+        if self.is_credential and not settings.credential:
+            raise self._damage("it holds a cluster's own settings")
         return settings
 
-    def _damage(self, cause: str) -> DamagedSettings:
+    def owners_settings(self) -> Settings:
+        """Return the settings, for what only the owner may do."""
+        settings = self.settings()
+        if settings.credential:
+            raise ClusterError(
+                f"{self.path} is a credential for jobs; only the cluster's owner can do this"
+            )
+        return settings
+
+    def user(self) -> str:
+        """Return the name that our jobs go by."""
+        credential = self.settings().credential
+        return credential.admission.account.user if credential else user_name()
+
+    def credential_for(self, admission: Admission) -> Credential:
+        """Its key follows from the cluster's, so a site's etcd can neither use nor forge one."""
+        facts = admission.account.user, admission.account.ids, admission.serial
+        key = self.credentials().prove(b"account" + msgspec.json.encode(facts))
+        return Credential(admission, key.hex(), str(self.path))
+
+    def settings_for(self, admission: Admission, *, are_heads_fixed: bool = False) -> Settings:
+        """Return all that an account is told. Fixed heads are where they listen just now."""
+        settings, heads = self.settings(), []
+        for head in settings.heads:
+            address = are_heads_fixed and self.head_address(head)
+            heads.append(HeadPlan(head.name, *address or (head.host, head.port)))
+        credential = self.credential_for(admission)
+        return Settings(
+            id=settings.id, launcher="other", tls=True, heads=heads, credential=credential
+        )
+
+    def let_others_pass(self) -> None:
+        """All that is in the directory stays private, but for the heads' addresses."""
+        let_others_pass(self.path, (*_ENTRIES, STARTED_WITH), public="addresses")
+
+    def _damage(self, cause: str) -> ClusterError:
+        if self.is_credential:
+            return ClusterError(
+                f"{self.path} is a file; --cluster names a directory, or a credential as `tessel"
+                f" admit` wrote it ({cause})"
+            )
         spare = self.path / STARTED_WITH
         fix = f", or copy {spare} over it" if spare.exists() else ""
         return DamagedSettings(f"{self._settings_file} cannot be read: {cause}. Correct it{fix}.")
@@ -209,7 +278,11 @@ class Cluster:
         if self._credentials is None:
             from tessel.net.connection import Credentials
 
-            settings, key = self.settings(), self._key()
+            settings = self.settings()
+            if settings.credential:
+                self._credentials = self._load(settings.credential)
+                return self._credentials
+            key = self._key()
             if settings.tls:
                 self.check_certificates()
                 self._credentials = Credentials(key, self.tls_folder)
@@ -223,15 +296,23 @@ class Cluster:
     def head_address(self, head: HeadPlan) -> Address | None:
         if head.port:
             return head.host, head.port
+        credential = self.settings().credential if self.is_credential else None
+        file = Path(credential.directory if credential else self.path, "addresses", head.name)
         try:
-            host, port = (self.path / "addresses" / head.name).read_text().split()
+            host, port = file.read_text().split()
         except FileNotFoundError:
             return None
+        except PermissionError:
+            raise PermissionError(
+                f"its address is in {file}; the cluster's owner must `chmod o+x` the folders above"
+            ) from None
         return host, int(port)
 
     def publish_address(self, head: str, address: Address) -> None:
-        (self.path / "addresses").mkdir(mode=0o700, exist_ok=True)
-        write_durably(self.path / "addresses" / head, f"{address[0]} {address[1]}\n".encode())
+        (folder := self.path / "addresses").mkdir(mode=0o700, exist_ok=True)
+        with contextlib.suppress(OSError):  # Not every file system has modes.
+            folder.chmod(0o755)
+        write_durably(folder / head, f"{address[0]} {address[1]}\n".encode(), is_public=True)
 
     def withdraw_address(self, head: str) -> None:
         (self.path / "addresses" / head).unlink(missing_ok=True)
@@ -253,6 +334,14 @@ class Cluster:
         is_in_reach = all(folder.stat().st_mode & 0o011 for folder in {self.path, file.parent})
         if is_in_reach and file.stat().st_mode & 0o044:
             raise ClusterError(f"other users can read {file}; run `chmod -R go= {self.path}`")
+
+    def _load(self, credential: Credential) -> "Credentials":
+        if self.path.stat().st_mode & 0o044:
+            raise ClusterError(f"other users can read {self.path}; run `chmod go= {self.path}`")
+        try:
+            return credential.load()
+        except OSError as error:
+            raise self._damage(f"its certificate cannot be loaded: {error}") from None
 
     def _key(self) -> bytes:
         file = self.path / "key"

@@ -8,6 +8,10 @@ so both owners then find a ProtocolError in `error`.
 
 The proof says nothing of who carries the bytes, so a stranger could pass it on and read what
 follows. TLS prevents that. A cluster on one machine instead asks the kernel who has connected.
+
+An admitted account has a key and a certificate of its own. Before all else it shows a card, by
+which a head picks those, and a node picks the process that has them. The answer is one line: empty
+to go on, or else the reason why not.
 """
 
 import asyncio
@@ -21,21 +25,25 @@ import ssl
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from pathlib import Path
 from typing import Any, ClassVar, cast
 
 from tessel.net.accounts import peer_account
 from tessel.net.background import spawn
 from tessel.net.tls import client_context, server_context
+from tessel.protocol.accounts import CARD_BYTES, CARD_MARK
 from tessel.protocol.framing import Address, FrameReader, Message, ProtocolError, append_frame
+from tessel.protocol.wording import harmless
 
 PROTOCOL_VERSION = 8
 KEEP_ALIVE_SECONDS = 1.0
 SILENCE_LIMIT_BEATS = 5
 CONNECT_SECONDS = 5.0
 KNOCK = b"\xb7"  #: The first byte from a carrier. Neither a greeting nor TLS starts with it.
+GO_ON = b"\n"  #: The answer to a card that is in order.
 
+_MOST_REASON_BYTES = 4096
 _MAGIC = b"TESSEL"
 _WRONG_ACCOUNT = b"Tessel refuses this account.\n"
 _NONCE_BYTES = 24
@@ -50,14 +58,23 @@ _LOG_SECONDS = 60  # A refused member keeps trying.
 log = logging.getLogger(__name__)
 
 
+class Unwelcome(ProtocolError):
+    """A member turns an account's card down. The text says why."""
+
+
 class Credentials:
     """What a member needs to talk to the others. Without a folder, traffic is not encrypted."""
 
     def __init__(
-        self, key: bytes, tls_folder: Path | None = None, accounts: Collection[int] = ()
+        self,
+        key: bytes,
+        tls_folder: Path | None = None,
+        accounts: Collection[int] = (),
+        card: bytes = b"",
     ) -> None:
         """With `accounts`, only their processes on this machine may connect."""
         self.key, self.tls_folder, self.accounts = key, tls_folder, accounts
+        self.card = card  #: Empty for the owner and the members.
         self.client_tls = client_context(tls_folder) if tls_folder else None
         self.server_tls = server_context(tls_folder) if tls_folder else None
 
@@ -87,6 +104,7 @@ class Connection(asyncio.Protocol):
         self.on_message: Callable[[Any], None] = lambda message: None
         self.on_close: Callable[[], None] = lambda: None
         self.closed = False
+        self.may_brace = True  #: Whether the peer can have our other peers wait longer for us.
         self.error: Exception | None = None  #: Why it closed, if not in the ordinary way.
         self.opened = asyncio.Event()  #: Set when the handshake has ended, well or badly.
         self._on_open = on_open
@@ -178,7 +196,7 @@ class Connection(asyncio.Protocol):
                     self.abort(ProtocolError(f"the peer refused what we sent: {message.reason}"))
                 elif type(message) is KeepAlive:
                     self._grace = message.grace
-                    if message.is_shared:
+                    if message.is_shared and self.may_brace:
                         _brace(message.grace)
                 elif not self.closed:
                     self.on_message(message)
@@ -301,10 +319,13 @@ async def connect(
     """Connect to a member. Raises OSError if it is out of reach, ProtocolError if it is foreign."""
     try:
         async with asyncio.timeout(CONNECT_SECONDS):
+            way: dict[str, Any] = {"host": address[0], "port": address[1]}
+            if credentials.card:
+                way = {"sock": await _show_card(address, credentials.card), "server_hostname": ""}
             _, connection = await asyncio.get_running_loop().create_connection(
                 lambda: Connection(expected, on_open, credentials.key, b"client"),
-                *address,
                 ssl=credentials.client_tls,
+                **way,
             )
     except ssl.SSLError as error:
         raise ProtocolError(_explain_tls(error)) from error
@@ -318,16 +339,61 @@ async def connect(
     return connection
 
 
+async def _show_card(address: Address, card: bytes) -> socket.socket:
+    loop = asyncio.get_running_loop()
+    with contextlib.ExitStack() as stack:
+        sock = stack.enter_context(socket.socket())
+        sock.setblocking(False)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        await loop.sock_connect(sock, address)
+        await loop.sock_sendall(sock, card)
+        answer = await loop.sock_recv(sock, _MOST_REASON_BYTES)
+        if not answer:
+            raise ConnectionError(f"{address[0]}:{address[1]} is not ready for this account")
+        if answer != GO_ON:
+            raise Unwelcome(harmless(answer.decode(errors="replace").strip()))
+        stack.pop_all()
+        return sock
+
+
+async def welcome(
+    sock: socket.socket,
+    credentials: Credentials,
+    expected: Any,
+    on_open: OnOpen,
+    on_knock: Callable[[socket.socket], None] | None = None,
+) -> None:
+    """Have an accepted peer prove that it holds `credentials`. The caller still closes `sock`."""
+    peer = sock.getpeername()
+    if credentials.card:
+        sock.send(GO_ON)
+    if on_knock and await _first_byte(sock) == KNOCK:
+        on_knock(sock)
+        return
+    try:
+        await asyncio.get_running_loop().connect_accepted_socket(
+            lambda: Connection(expected, on_open, credentials.key, b"server"),
+            sock.dup(),
+            ssl=credentials.server_tls,
+        )
+    except OSError as error:
+        _log_refusal(peer, _explain_tls(error))
+        if isinstance(error, ssl.SSLError):
+            sock.send(b"Tessel refuses this TLS handshake.\n")  # Or we would seem dead.
+
+
 async def listen(
     address: Address,
     credentials: Credentials,
     expected: Any,
     on_open: OnOpen,
     on_knock: Callable[[socket.socket], None] | None = None,
+    on_card: Callable[[bytes, socket.socket], Awaitable[None]] | None = None,
 ) -> tuple[asyncio.Task[None], int]:
     """Accept members that hold the key, until the task is cancelled. Port 0 means any free one.
 
     Carriers use the same port. `on_knock` is lent each of their sockets, unread and unproven.
+    So is `on_card`, for those of admitted accounts. It may raise Unwelcome.
     """
     loop, door = asyncio.get_running_loop(), socket.create_server(address, backlog=4096)
     door.setblocking(False)
@@ -336,26 +402,21 @@ async def listen(
     async def admit(sock: socket.socket, peer: Address) -> None:
         with sock, contextlib.suppress(OSError):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if (card := await _read_card(sock)) != credentials.card:
+                try:
+                    if on_card:
+                        await on_card(card, sock)
+                except Unwelcome as error:
+                    _log_refusal(peer, str(error))
+                    sock.send(f"{error}\n".encode(errors="replace"))
+                return
             if credentials.accounts and (account := peer_account(sock)) not in credentials.accounts:
                 if account is not None:
                     _log_refusal(peer, f"account {account} does not own this cluster")
-                await _first_byte(sock)
                 sock.recv(_HANDSHAKE_BYTES)  # Closing with it unread could destroy our answer.
                 sock.send(_WRONG_ACCOUNT)
                 return
-            if on_knock and await _first_byte(sock) == KNOCK:
-                on_knock(sock)
-                return
-            try:
-                await loop.connect_accepted_socket(
-                    lambda: Connection(expected, on_open, credentials.key, b"server"),
-                    sock.dup(),
-                    ssl=credentials.server_tls,
-                )
-            except OSError as error:
-                _log_refusal(peer, _explain_tls(error))
-                if isinstance(error, ssl.SSLError):
-                    sock.send(b"Tessel refuses this TLS handshake.\n")  # Or we would seem dead.
+            await welcome(sock, credentials, expected, on_open, on_knock)
 
     async def accept_forever() -> None:
         with door:
@@ -367,6 +428,16 @@ async def listen(
                     await asyncio.sleep(KEEP_ALIVE_SECONDS)
 
     return spawn(accept_forever()), door.getsockname()[1]
+
+
+async def _read_card(sock: socket.socket) -> bytes:
+    """Return nothing, and leave all to be read, if the peer shows none."""
+    card = b""
+    if await _first_byte(sock) == CARD_MARK:
+        while len(card := card + sock.recv(CARD_BYTES - len(card))) < CARD_BYTES:
+            if not await _first_byte(sock):
+                raise ConnectionError("the peer has hung up")
+    return card
 
 
 async def _first_byte(sock: socket.socket) -> bytes:

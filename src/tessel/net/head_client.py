@@ -22,6 +22,7 @@ from tessel.net.cluster import Cluster
 from tessel.net.head_link import HeadLink
 from tessel.protocol import heads as wire
 from tessel.protocol import job_names, volumes
+from tessel.protocol.accounts import Admission
 from tessel.protocol.heads import Fenced, JobRecord, JobStatus, Member, NodeStatus
 from tessel.system.runs import Runner
 
@@ -69,7 +70,7 @@ class HeadClient:
                 or name == await self._choose(wanted, user, lambda text: None)
             ):
                 token, run = os.urandom(16), (wanted.folder, wanted.title, Runner.ourselves())
-                request = wire.OpenJob(name, user, fresh, token, seen, *run)
+                request = wire.OpenJob(name, user, fresh, token, seen, *run, os.geteuid())
                 if job := await self._try_open(request):
                     return name, job
 
@@ -125,6 +126,10 @@ class HeadClient:
         """Pass on the live nodes as soon as a head names them, and at each change."""
         self._play(roles.Watcher(on_change))
 
+    def watch_admissions(self, on_change: Callable[[list[Admission]], None]) -> None:
+        """For a node that has joined: pass on what any head says of the admitted accounts."""
+        self._play(roles.AdmissionsWatcher(on_change))
+
     def report_job(
         self, job: JobRecord, status: Callable[[], JobStatus], on_fenced: Callable[[Fenced], None]
     ) -> None:
@@ -150,7 +155,7 @@ class HeadClient:
         on_cancelled: Callable[[dict[str, int]], None] = lambda epochs: None,
     ) -> None:
         """Keep a node in the cluster. `on_finished` gets those of its jobs that have ended."""
-        presence = wire.Presence(member, time.time(), os.getpid(), str(data_dir))
+        presence = wire.Presence(member, time.time(), os.getpid(), str(data_dir), os.geteuid())
         self._play(roles.Resident(presence, status, on_finished, on_cancelled))
 
     async def ask(self, question: wire.Question) -> wire.Answer:
@@ -231,7 +236,7 @@ class HeadClient:
 
     async def _fold(self, job: JobRecord, first: int, entries: list[bytes]) -> None:
         volume = await asyncio.to_thread(volumes.fold, first, entries)
-        with contextlib.suppress(Fenced):  # The next append will say so.
+        with contextlib.suppress(Fenced, ConnectionError):  # The next append will say so.
             await self.ask(wire.Fold(job, volume))
 
     async def _expect(self, question: wire.Question, kind: type[AnswerT]) -> AnswerT:
@@ -243,7 +248,7 @@ class HeadClient:
         """Wait for links that are up. Give up in time, but only if no head has ever answered."""
         self._start()
         while True:
-            if not self._answered:
+            if not self._answered or all(link.is_unwelcome for link in self._links):
                 self.check_kinship()
                 if time.monotonic() - began > FIRST_ANSWER_SECONDS:
                     raise ConnectionError(

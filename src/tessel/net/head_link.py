@@ -6,7 +6,7 @@ import random
 from collections.abc import Callable
 
 from tessel.net.cluster import Cluster, HeadPlan
-from tessel.net.connection import Connection, connect
+from tessel.net.connection import Connection, Unwelcome, connect
 from tessel.protocol import heads as wire
 from tessel.protocol.framing import Message, ProtocolError
 
@@ -26,6 +26,7 @@ class HeadLink:
         self.connection: Connection | None = None
         self.problem = ""  #: Why the link is down. Empty until the first attempt has failed.
         self.foreign = False  #: Something answers, but it is no head of this cluster.
+        self.is_unwelcome = False  #: It has turned our credential down.
         self._cluster, self._head = cluster, head
         self._credentials = cluster.credentials()
         self._on_change, self._on_message = on_change, on_message
@@ -62,6 +63,7 @@ class HeadLink:
                 await self._connect()
             except (OSError, ProtocolError) as error:
                 self.foreign = isinstance(error, ProtocolError)
+                self.is_unwelcome = isinstance(error, Unwelcome)
                 self.problem = str(error) or "it does not answer"
                 self._on_change(self)
                 delay = min(delay * 1.25, _LONGEST_RETRY_SECONDS)
@@ -81,7 +83,7 @@ class HeadLink:
             connection.close()
             return
         connection.on_message, connection.on_close = self._take, self._closed
-        self.connection, self.problem = connection, ""
+        self.connection, self.problem, self.is_unwelcome = connection, "", False
         self._lost.clear()
         self._on_change(self)
 

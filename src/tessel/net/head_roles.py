@@ -12,6 +12,7 @@ import msgspec
 
 from tessel.net.head_link import HeadLink
 from tessel.protocol import heads as wire
+from tessel.protocol.accounts import Admission
 from tessel.protocol.heads import Fenced, JobRecord, JobStatus, Member, NodeStatus
 from tessel.protocol.membership import Membership
 
@@ -53,6 +54,15 @@ class Watcher(Role):
             self._on_change(self._membership.members())
 
 
+class AdmissionsWatcher(Role):
+    def __init__(self, on_change: Callable[[list[Admission]], None]) -> None:
+        self._on_change = on_change
+
+    def take(self, link: HeadLink, message: wire.FromHead) -> None:
+        if isinstance(message, wire.Admitted):
+            self._on_change(message.admissions)
+
+
 class Reporter(Role):
     """Shows that a job has a master."""
 
@@ -64,6 +74,10 @@ class Reporter(Role):
 
     def connected(self, link: HeadLink) -> None:
         self.tick([link])
+
+    def lost(self, link: HeadLink) -> None:
+        if link.is_unwelcome:
+            self.take(link, wire.Refused(link.problem))
 
     def take(self, link: HeadLink, message: wire.FromHead) -> None:
         if isinstance(message, wire.Refused) and not self._fenced:

@@ -1,4 +1,7 @@
-"""Mutual TLS, with the files that `tessel.net.certificates` makes."""
+"""Mutual TLS, with the files that `tessel.net.certificates` makes.
+
+The members' are in a folder. An admitted account has one file, which is all three of them.
+"""
 
 import ssl
 from pathlib import Path
@@ -21,6 +24,9 @@ def _context(protocol: "ssl._SSLMethod", folder: Path) -> ssl.SSLContext:
     context.check_hostname = False
     context.verify_mode = ssl.CERT_REQUIRED
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.load_verify_locations(folder / AUTHORITY)
-    context.load_cert_chain(folder / CERTIFICATE, folder / KEY)
+    authority, certificate, key = (
+        folder if folder.is_file() else folder / name for name in (AUTHORITY, CERTIFICATE, KEY)
+    )
+    context.load_verify_locations(authority)
+    context.load_cert_chain(certificate, key)
     return context

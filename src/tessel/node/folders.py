@@ -13,6 +13,7 @@ from tessel.system.removal import discard_folder
 # From linux/fs.h.
 _GET_FLAGS, _SET_FLAGS, _TOP_OF_HIERARCHY = 0x80086601, 0x40086602, 0x20000
 _POOL_FOLDER = re.compile(r"(tmp|[0-9a-f]{8,}-)[a-z0-9_]{8}")  # "tmp" before 0.3.0.
+_HELD_FILE = re.compile(r"held-[0-9a-f]{16}")  # See `tessel.node.orphans`.
 #: `ROOT_MAX` in `intercept/view.h`, less what a pool's and a worker's folders add.
 _LONGEST_WORK_BYTES = 1023 - len(f"/{'0' * 32}-12345678/999/files")
 
@@ -29,13 +30,13 @@ def clear_work(work: Path, *, was_a_nodes: bool) -> None:
     """Remove what an earlier node's workers left. Refuse a folder that holds anything else."""
     names = sorted(os.listdir(work)) if work.is_dir() else []
     for name in names:
-        if not (was_a_nodes and _POOL_FOLDER.fullmatch(name)):
+        if not (was_a_nodes and (_POOL_FOLDER.fullmatch(name) or _HELD_FILE.fullmatch(name))):
             raise SystemExit(
                 f"tessel: {work} holds {name!r}, which Tessel did not make. Give the node a"
                 " --data-dir of its own, or move that away"
             )
     for name in names:
-        discard_folder(work / name)
+        (os.unlink if _HELD_FILE.fullmatch(name) else discard_folder)(work / name)
 
 
 def make_pool_folder(root: Path, job: str) -> Path:

@@ -1,14 +1,9 @@
 """A node as a process: its data directory, its port and its place in the cluster."""
 
 import asyncio
-import fcntl
 import logging
-import os
-import shutil
 import signal
 import socket
-import time
-from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -17,82 +12,17 @@ from tessel.net.cluster import Cluster
 from tessel.net.connection import Connection, listen
 from tessel.net.head_client import HeadClient
 from tessel.net.loop import run_and_exit
-from tessel.node.ballast import Ballast
-from tessel.node.folders import check_length, clear_work
+from tessel.node.branches import Branches
+from tessel.node.cores import Cores
+from tessel.node.directory import DataDirectory
 from tessel.node.node import Node
-from tessel.node.room import Room, measure_room
-from tessel.node.session import Session
-from tessel.node.tails import Tails
-from tessel.node.workers import WorkerPool
-from tessel.protocol.framing import ProtocolError
-from tessel.protocol.heads import Member
-from tessel.protocol.nodes import ToNode
-from tessel.protocol.peeks import Tail
-from tessel.store.disk import Disk
+from tessel.node.serving import TICK_SECONDS, ToAnyNode, answer, tick
+from tessel.protocol.heads import Member, NodeStatus
 from tessel.store.peers import Peers
-from tessel.store.tiers import TieredDisk
 from tessel.system import processor
-from tessel.system.durable import sync_path
-from tessel.system.locks import lock_if_supported, no_locks
 from tessel.system.removal import discard_folder
 
-STORE_FORMAT = 1
-_TICK_SECONDS = 0.1
-
 log = logging.getLogger(__name__)
-
-
-class DataDirectory:
-    """`packs-FORMAT/JOB/` holds what must last, and `work/` what running tasks have open.
-
-    With `local`, a new folder on a local disk, `work/` is there, and so are first copies.
-    """
-
-    def __init__(self, path: Path, store_limit: int, local: Path | None = None) -> None:
-        self.path, self._limit, self._local = path, store_limit, local
-        self._packs, self.work = path / f"packs-{STORE_FORMAT}", (local or path) / "work"
-        check_length(self.work)
-        path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for other in set(path.glob("packs-*")) - {self._packs}:
-            raise SystemExit(f"tessel: {other} is in a format that this release cannot read")
-        # A file: NFS keeps a lock on a folder to the machine that took it.
-        self._lock = os.open(path / "node.lock", os.O_RDWR | os.O_CREAT, 0o600)
-        try:
-            if not lock_if_supported(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB):
-                raise no_locks(path)
-        except BlockingIOError:
-            raise SystemExit(f"tessel: another node is using {path}") from None
-        clear_work(path / "work", was_a_nodes=self._packs.exists())
-        self.work.mkdir(mode=0o700, exist_ok=True)
-        if not self._packs.exists():
-            self._packs.mkdir(mode=0o700)
-            sync_path(path)
-            sync_path(path.parent)
-        self.ballast = Ballast(path)
-
-    def stored_jobs(self) -> list[str]:
-        return [entry.name for entry in self._packs.iterdir() if entry.name.isalnum()]
-
-    def open_disk(self, job: str) -> Disk:
-        if not job.isalnum():
-            raise ProtocolError(f"{job!r} is not a job's id")
-        if self._local:
-            return TieredDisk(self._packs / job, self._local / f"packs-{job}")
-        return Disk(self._packs / job)
-
-    def make_workers(self, session: Session) -> WorkerPool:
-        return WorkerPool(session, self.work)
-
-    def after(self, seconds: float, action: Callable[[], None]) -> object:
-        return asyncio.get_running_loop().call_later(seconds, action)
-
-    def room(self, taken_bytes: int) -> Room:
-        self.ballast.fit(taken_bytes)
-        disk = shutil.disk_usage(self._packs)
-        room = measure_room(disk.total, disk.free, self._limit, taken_bytes)
-        if self.ballast.is_short:
-            room.common = min(room.common, -1)
-        return room
 
 
 def run_node(
@@ -128,29 +58,33 @@ async def serve_node(
     """The member's port may be 0, for any free one."""
 
     def opened(connection: Connection) -> None:
-        tails = Tails(directory.work)
+        answer(node, directory, connection)
 
-        def on_message(message: ToNode | Tail) -> None:
-            if isinstance(message, Tail):
-                connection.send(tails.answer(message))
-            else:
-                node.on_message(connection, message)
+    async def on_card(card: bytes, sock: socket.socket) -> None:
+        await branches.on_card(card, sock)
 
-        def on_close() -> None:
-            tails.close()
-            node.on_close(connection)
+    def on_finished(jobs: list[str]) -> None:
+        node.on_finished(jobs)
+        branches.on_finished(jobs)
 
-        connection.on_message, connection.on_close = on_message, on_close
+    def on_stopped(epochs: dict[str, int]) -> None:
+        node.on_stopped(epochs)
+        branches.on_stopped(epochs)
+
+    def status() -> NodeStatus:
+        return branches.add_to(node.status())
 
     credentials, (host, _) = cluster.credentials(), member.address
-    peers = Peers(credentials)
-    _, port = await listen(member.address, credentials, ToNode | Tail, opened, peers.give)
+    peers, cores = Peers(credentials), Cores(member.cores, member.memory)
+    _, port = await listen(member.address, credentials, ToAnyNode, opened, peers.give, on_card)
     member = msgspec.structs.replace(member, address=(host, port))
-    node = Node(member, directory, peers)
-    HeadClient(cluster).join(member, directory.path, node.status, node.on_finished, node.on_stopped)
+    node = Node(member, directory, peers, cores)
+    branches = Branches(cluster, member, directory, cores)
+    heads = HeadClient(cluster)
+    heads.join(member, directory.path, status, on_finished, on_stopped)
+    heads.watch_admissions(branches.on_admissions)
     log.info("node %s has %d slots and listens on %s:%d", member.name, member.cores, host, port)
     while not stop.is_set():
-        directory.ballast.tick(time.monotonic())
-        node.tick(time.monotonic())
-        node.scrub()
-        await asyncio.sleep(_TICK_SECONDS)
+        tick(node, directory)
+        branches.tick()
+        await asyncio.sleep(TICK_SECONDS)

@@ -41,10 +41,12 @@ class Machine(Protocol):
 
 
 class Node:
-    def __init__(self, member: Member, machine: Machine, network: Network) -> None:
+    def __init__(
+        self, member: Member, machine: Machine, network: Network, cores: Cores | None = None
+    ) -> None:
         self._name, self._address = member.name, member.address
         self._machine_name = member.machine
-        self._cores = Cores(member.cores, member.memory)
+        self._cores = cores or Cores(member.cores, member.memory)
         self._machine, self._network = machine, network
         self._jobs: dict[str, JobData] = {}
         self._orphans: dict[str, Orphans] = {}  # Of those jobs.
@@ -251,7 +253,9 @@ class Node:
     def _measure_room(self) -> None:
         jobs = self._jobs.values()
         self._room = self._machine.room(sum(data.disk_bytes for data in jobs))
-        self._room.most_stored = max((data.shelf.stored_bytes for data in jobs), default=0)
+        self._room.most_stored = max(
+            [self._room.most_stored, *(d.shelf.stored_bytes for d in jobs)]
+        )
 
     def _disconnect(self, data: JobData) -> None:
         lines = [line for line, session in self._sessions.items() if session.data is data]

@@ -40,6 +40,7 @@ class Keys(Message):
     key: bytes
     tls_folder: str | None
     secret: bytes
+    card: bytes
 
 
 class Give(Message):

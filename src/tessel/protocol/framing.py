@@ -64,7 +64,7 @@ class FrameReader:
                 position = start + size
                 try:
                     message = self._decode(view[start:position])
-                except msgspec.DecodeError as error:
+                except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                     raise ProtocolError(f"malformed frame: {error}") from error
                 yield message
             if position or source is data:

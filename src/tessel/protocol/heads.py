@@ -8,6 +8,7 @@ from typing import Literal
 
 import msgspec
 
+from tessel.protocol.accounts import Admission
 from tessel.protocol.framing import Address, Message, Record
 from tessel.protocol.insight import Insight
 from tessel.protocol.job_names import Folder
@@ -93,6 +94,7 @@ class Job(_Fixed, frozen=True):
     kept: bool = False  #: Its latest run finished, and left its results for `--reuse`.
     runner: Runner | None = None  #: Its latest run's master. Unknown before 0.3.0.
     has_left: bool = False  #: A head has seen that one hang up.
+    account: str = ""  #: Its tag, if the job is an admitted account's.
 
 
 class Presence(_Fixed, frozen=True):
@@ -102,6 +104,7 @@ class Presence(_Fixed, frozen=True):
     started: float  #: Tells a restarted node from its former self.
     pid: int
     data_dir: str
+    uid: int = 0
 
 
 # Questions
@@ -110,12 +113,14 @@ class Presence(_Fixed, frozen=True):
 class FindJob(Message):
     name: str
     user: str
+    account: str = ""  #: The head fills this in, here and in the next two.
 
 
 class ListJobs(Message):
     """Asks for a user's jobs; see `tessel.protocol.job_names`."""
 
     user: str
+    account: str = ""
 
 
 class OpenJob(Message):
@@ -129,6 +134,8 @@ class OpenJob(Message):
     folder: Folder | None = None
     title: str = ""
     runner: Runner | None = None
+    uid: int = 0  #: The asker's, by its own word.
+    account: str = ""
 
 
 class ReadLedger(Message):
@@ -148,6 +155,7 @@ class Fold(Message):
 
     job: JobRecord
     volume: Volume
+    is_doubted: bool = False  #: The head does not take that on trust.
 
 
 class CheckEpoch(Message):
@@ -188,6 +196,16 @@ class Recover(Message):
     generation: int = 0  #: Which this begins. See `tessel.head.return_rules`.
 
 
+class Admit(Message):
+    """Record an account's credential, unless it has a later one."""
+
+    admission: Admission
+
+
+class ListAdmitted(Message):
+    pass
+
+
 Question = (
     FindJob
     | ListJobs
@@ -202,6 +220,8 @@ Question = (
     | DrainNode
     | AskStanding
     | Recover
+    | Admit
+    | ListAdmitted
 )
 
 
@@ -289,8 +309,24 @@ class Standing(Message):
     generation: int = 0  #: Of the records on its disk. Each recovery begins a later one.
 
 
+class Admitted(Message):
+    """Nodes are also sent this unasked, when they have joined and at each change."""
+
+    admissions: list[Admission]
+
+
 Answer = (
-    Done | Found | Listed | Opened | Page | Refused | Outdated | Unavailable | Overview | Standing
+    Admitted
+    | Done
+    | Found
+    | Listed
+    | Opened
+    | Page
+    | Refused
+    | Outdated
+    | Unavailable
+    | Overview
+    | Standing
 )
 
 
@@ -369,7 +405,16 @@ class Grant(Message):
 
 
 FromHead = (
-    Reply | Members | Grant | Probe | JobsEnded | RunsCancelled | NameTaken | Refused | DrainNode
+    Admitted
+    | Reply
+    | Members
+    | Grant
+    | Probe
+    | JobsEnded
+    | RunsCancelled
+    | NameTaken
+    | Refused
+    | DrainNode
 )
 
 

@@ -6,7 +6,9 @@
     length/ID       the number of entries in the ledger
     ledger/ID/N     one entry
     ledger/ID/N+    a volume, in place of a run of entries that ends with N
+    folded/ID       where the latest volume of an admitted account's job ends
     ended/ID        the tombstone, which lets nodes delete the job's data
+    account/TAG     an admitted account's latest credential
     departures      a count that rises after any node leaves; absent while it is 0
 
 Every change is one conditional write, which either leaves its condition false for good or, for a
@@ -17,13 +19,13 @@ arrives late changes nothing.
 import asyncio
 import contextlib
 import hashlib
-import os
 import time
 from collections.abc import Iterable
 
 import msgspec
 from msgspec.msgpack import decode, encode
 
+from tessel.protocol.accounts import Admission, start_of_job_id
 from tessel.protocol.framing import Record
 from tessel.protocol.heads import (
     MAX_VOLUME_ENTRIES,
@@ -82,7 +84,9 @@ class Jobs:
         """Check all records but the ledgers, and that they agree. Others may write meanwhile."""
         for span in ("", "format"), (only("format")[1], "ledger/"), (under("ledger")[1], "\x7f"):
             await self._store.scan(span)
-        jobs = {_name_key(job.name, job.user): job.id for job in await self.unfinished()}
+        jobs = {
+            _name_key(job.name, job.user, job.account): job.id for job in await self.unfinished()
+        }
         claims = await self._store.scan(under("name"))
         claimed = {key: decode(value, type=_Claim).job_id for key, value in claims.items()}
         ended = await self._store.scan(under("ended"))
@@ -120,14 +124,14 @@ class Jobs:
             and not any(await self._store.get(f"job/{job_id}", f"ended/{job_id}"))
         ]
 
-    async def find(self, name: str, user: str) -> bytes | None:
+    async def find(self, name: str, user: str, account: str = "") -> bytes | None:
         """Return the latest claim on a name, for `open`."""
-        return (await self._store.get(_name_key(name, user)))[0]
+        return (await self._store.get(_name_key(name, user, account)))[0]
 
     async def open(self, request: OpenJob) -> JobRecord | None:
         """Take a job over or make one. Return None if the name has had a claim since `seen`."""
         while True:
-            found = await self.find(request.name, request.user)
+            found = await self.find(request.name, request.user, request.account)
             claim = None if found is None else decode(found, type=_Claim)
             if claim is not None and claim.token == request.token:
                 # Read only now, when the earlier run can no longer append.
@@ -186,6 +190,29 @@ class Jobs:
             key = _entry_key(job.id, volume.end - 1) + _VOLUME_MARK
             entries = _entry_key(job.id, volume.first), key
             await self._store.commit(_owned(job), {key: encode(volume)}, [entries])
+
+    async def fold_doubted(self, job: JobRecord, volume: Volume) -> None:
+        """Do so only if it leaves no gap, which would pass for damage to everyone's records."""
+        if 0 <= volume.first < volume.end <= volume.first + MAX_VOLUME_ENTRIES:
+            first, last = _entry_key(job.id, volume.first), _entry_key(job.id, volume.end - 1)
+            # Of two folds that overlap, and have both seen their ends in place, one is refused.
+            [latest] = await self._store.get(folded := f"folded/{job.id}")
+            if None not in await self._store.get(first, last):
+                put = {last + _VOLUME_MARK: encode(volume), folded: _number(volume.end)}
+                entries = first, last + _VOLUME_MARK
+                await self._store.commit({**_owned(job), folded: latest}, put, [entries])
+
+    async def admissions(self) -> list[Admission]:
+        found = await self._store.scan(under("account"))
+        return [decode(value, type=Admission) for value in found.values()]
+
+    async def admit(self, admission: Admission) -> None:
+        key = f"account/{admission.account.tag}"
+        while (found := (await self._store.get(key))[0]) != encode(admission):
+            if found and decode(found, type=Admission).serial >= admission.serial:
+                raise Fenced("another command has changed that account meanwhile; try again")
+            # Full records take only writes that delete, and must still let the owner revoke.
+            await self._store.commit({key: found}, {key: encode(admission)}, [under(key)])
 
     async def count_departure(self) -> None:
         """If the write is refused, another head has just raised the count, which does as well."""
@@ -269,11 +296,11 @@ class Jobs:
                 position = item.end if isinstance(item, Volume) else position + 1
 
     async def _claim(self, request: OpenJob, previous: _Claim | None) -> None:
-        name_key = _name_key(request.name, request.user)
+        name_key = _name_key(request.name, request.user, request.account)
         expect = {name_key: request.seen}
         put: dict[str, bytes] = {}
         delete: list[Span] = []
-        job_id, epoch, since = os.urandom(10).hex() + _name_tag(request), 1, 1
+        job_id, epoch, since = start_of_job_id(request.account) + _name_tag(request), 1, 1
         if previous is not None and not await self.has_ended(previous.job_id):
             ended = f"ended/{previous.job_id}"
             expect[ended] = None
@@ -291,7 +318,7 @@ class Jobs:
         put[name_key] = encode(_Claim(job_id, epoch, request.token, since))
         began = job_id, request.name, request.user, epoch, time.time()
         job = Job(*began, folder=request.folder, title=request.title, runner=request.runner)
-        put[f"job/{job_id}"] = encode(job)
+        put[f"job/{job_id}"] = encode(msgspec.structs.replace(job, account=request.account))
         put[f"owner/{job_id}"] = _number(epoch)
         await self._store.commit(expect, put, delete)
 
@@ -331,13 +358,14 @@ def _owned(job: JobRecord) -> dict[str, bytes]:
     return {f"owner/{job.id}": _number(job.epoch)}
 
 
-def _name_key(name: str, user: str) -> str:
-    return "name/" + hashlib.sha256(encode((user, name))).hexdigest()
+def _name_key(name: str, user: str, account: str) -> str:
+    parts = (user, name, account) if account else (user, name)
+    return "name/" + hashlib.sha256(encode(parts)).hexdigest()
 
 
 def _name_tag(request: OpenJob) -> str:
     """Return how a job's id ends, so that its data can be recognised if its records are lost."""
-    return _name_key(request.name, request.user)[-12:]
+    return _name_key(request.name, request.user, request.account)[-12:]
 
 
 def _entry_key(job_id: str, index: int) -> str:
@@ -350,5 +378,5 @@ def _page_span(job_id: str, first: int) -> Span:
 
 
 def _everything_of(job_id: str) -> list[Span]:
-    keys = [only(f"{kind}/{job_id}") for kind in ("job", "owner", "length")]
+    keys = [only(f"{kind}/{job_id}") for kind in ("job", "owner", "length", "folded")]
     return [*keys, under(f"ledger/{job_id}")]

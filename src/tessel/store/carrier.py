@@ -20,7 +20,7 @@ from pathlib import Path
 
 import xxhash
 
-from tessel.net.connection import KEEP_ALIVE_SECONDS, KNOCK, SILENCE_LIMIT_BEATS, Credentials
+from tessel.net.connection import GO_ON, KEEP_ALIVE_SECONDS, KNOCK, SILENCE_LIMIT_BEATS, Credentials
 from tessel.protocol import carrying
 from tessel.protocol.carrying import Ended, Give, Stretch, Take
 from tessel.protocol.framing import Address, ProtocolError
@@ -135,6 +135,10 @@ class Carrier:
         with contextlib.ExitStack() as stack:
             bare = stack.enter_context(socket.create_connection(source, _SILENCE_SECONDS))
             bare.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if self._credentials.card:
+                bare.sendall(self._credentials.card)
+                if _read(bare, len(GO_ON)) != GO_ON:
+                    raise ProtocolError("the peer turns our card down")
             bare.sendall(KNOCK)
             stream = self._secure(bare, is_giver=False)
             stack.pop_all()
@@ -211,7 +215,7 @@ def main() -> None:
     control = socket.socket(fileno=int(sys.argv[1]))
     keys = carrying.decode_keys(control.recv(carrying.MAX_PACKET_BYTES))
     tls_folder = Path(keys.tls_folder) if keys.tls_folder else None
-    Carrier(control, Credentials(keys.key, tls_folder), keys.secret).run()
+    Carrier(control, Credentials(keys.key, tls_folder, card=keys.card), keys.secret).run()
     os._exit(0)
 
 

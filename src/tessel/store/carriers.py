@@ -99,8 +99,9 @@ class Carriers:
     def _start_process(self) -> None:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         key, folder = self._credentials.key, self._credentials.tls_folder
+        keys = Keys(key, str(folder) if folder else None, self._secret, self._credentials.card)
         with theirs:
-            ours.send(carrying.encode(Keys(key, str(folder) if folder else None, self._secret)))
+            ours.send(carrying.encode(keys))
             process = subprocess.Popen(
                 [sys.executable, "-P", "-m", "tessel.store.carrier", str(theirs.fileno())],
                 pass_fds=[theirs.fileno()],

@@ -16,11 +16,14 @@ def sync_path(path: str | os.PathLike[str], *, data_only: bool = False) -> None:
         (os.fdatasync if data_only else os.fsync)(descriptor)
 
 
-def write_durably(path: Path, content: bytes) -> None:
-    """Replace a private file, whole or not at all, even across a loss of power."""
+def write_durably(path: Path, content: bytes, *, is_public: bool = False) -> None:
+    """Replace a file, whole or not at all, even across a loss of power."""
     draft = path.with_name(f".{path.name}.{os.getpid()}")
     with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         file.write(content)
+        if is_public:
+            with suppress(OSError):  # Not every file system has modes.
+                os.fchmod(file.fileno(), 0o644)
     sync_path(draft)
     draft.replace(path)
     sync_path(path.parent)
