@@ -15,5 +15,18 @@ If the order is wrong, the call runs again. It is given the undeclared files' re
 their real ones, and the view shows them to programs too. They are in a table of the worker's that outlasts a call, since an entry for each call would undo the
 keeping of large folders. That costs one `lstat` for each file that is dated.
 
-**Not mended.** After the run, the disk's change times are those of publishing. Touching all files again in program order gives ties, unless it waits a tick for each:
-up to 10 ms, or 1 s on Lustre. It would also spoil the real times of the script's own files. See [the limits](limits/times-of-outputs.md) for the rest.
+A pending file whose time a task set or copied, or whose mode or owner it changed, has a second moment in its stamp, for its change time. A change time that a task's
+Python code reads of an undeclared file is checked against the one that the script would see, and the call runs again if they differ.
+
+**After the run** the disk's change times were those of publishing, so `ls -tc` put a slow early output after the script's later file.
+
+| Option | Verdict |
+| --- | --- |
+| Publish strictly in order, and have the script's writes wait | Serial for any loop that writes a namelist. |
+| Touch all files at the end, a tick apart | 100,000 outputs would wait 400 s at 250 Hz, and a day on Lustre. |
+| **Touch those that are out of place, in order, and wait a tick for as many of the newest as fit in 2% of the run, or 32** | Chosen. Older ones can be equal, and none is reversed. |
+
+That costs two `lstat`s for each changed file, at most one `utime`, and those ticks. It was not timed. A run that is cut short skips it, and its resume does it.
+
+A second script showed that a write to a file that was already open took no turn at all, for either time. Nor did a `chmod` or a rename. They do now.
+See [the limits](limits/times-of-outputs.md) for the rest.

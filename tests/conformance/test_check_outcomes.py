@@ -105,3 +105,47 @@ def test_notes_a_line_that_varies_only_in_normal_runs(tmp_path):
     run = CHECK.run(tmp_path)
     assert run.status == 0, str(run)
     assert f"line {len(text.splitlines())}: note: what this prints varies" in run.stderr
+
+
+@pytest.mark.parametrize(
+    ("use", "mark"),
+    [
+        ('open("namelist", 0)', "# reported"),
+        ('access("namelist", 0)', "# reported"),
+        ("open(words[1], 0)", ""),
+    ],
+)
+def test_a_container_is_tried_without_the_name_of_its_input(tmp_path, use, mark):
+    source = f"""
+code = b'int open(), access(); int main(int n, char **words) {{ return {use} < 0; }}'
+subprocess.run("cc -std=c11 -static -xc - -o apptainer".split(), input=code, check=True)
+@task
+def model(namelist: ReadFile, out: WriteFile):
+    status = subprocess.call(["./apptainer", namelist, out])
+    Path(out).write_text(str(status))
+Path("namelist").write_text("1")
+model("namelist", "out")  {mark}
+"""
+    (tmp_path / SCRIPT).write_text(with_imports(source))
+    run = CHECK.run(tmp_path)
+    assert run.status == ("needs namelist under that name" in run.stderr) == bool(mark), str(run)
+    assert "is tried with and without its inputs" in run.stderr
+    assert sorted(os.listdir(tmp_path)) == sorted([SCRIPT, "apptainer", "namelist", "out"])
+    assert [(tmp_path / name).read_text() for name in ("namelist", "out")] == ["1", "0"]
+
+
+def test_a_trial_for_a_container_asks_no_server(tmp_path):
+    source = """
+import socket
+@task
+def upload(path: ReadFile):
+    socket.create_connection(("127.0.0.1", int(sys.argv[1]))).close()
+Path("rows").write_text("1")
+upload("rows")
+"""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        check(tmp_path, source, str(server.getsockname()[1]))
+        server.setblocking(False)
+        server.accept()[0].close()
+        with pytest.raises(BlockingIOError):
+            server.accept()

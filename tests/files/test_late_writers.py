@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from tessel.worker import late_writes
 from tests.promises.snippets import run
 from tests.support.clusters import running_cluster
 from tests.support.scripts import write_files
@@ -495,3 +496,51 @@ def test_a_program_that_computes_for_ever_is_let_off(cluster, tmp_path):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.status == 0 and "has left sh running" in outcome.stderr, str(outcome)
+
+
+KILLED = """
+    import psutil, threading
+
+    def save(asked, saved, log):
+        asked.wait(600)
+        print("late", file=log, flush=True)
+        saved.set(), time.sleep(600)
+
+    @task(timeout=60)  # It gets a unit of its own, and each worker gets one.
+    def start(marks):
+        events = threading.Event(), threading.Event(), open("notes", "a")
+        threading.Thread(target=save, args=events, name="saver", daemon=True).start()
+        os.mkdir(f"{marks}/{os.getpid()}")
+        while len(os.listdir(marks)) < 3:
+            time.sleep(0.01)
+
+    @task
+    def member(marks, deed, nodes):
+        if "met" not in os.listdir(marks):
+            os.mkdir(f"{marks}/met")
+            if deed == "write":
+                asked, saved, _ = next(t for t in threading.enumerate() if t.name == "saver")._args
+                asked.set(), saved.wait()
+                while not sys.modules[sys.argv[2]].LATE_WRITES._told:
+                    time.sleep(0.01)
+            for parent in psutil.Process().parents() if deed == "node" else ():
+                if str(parent.pid) in nodes:
+                    parent.kill()
+            os.kill(os.getpid(), 9)
+
+    os.mkdir(marks := tessel.untracked(os.path.abspath("marks")))
+    tessel.sync([start(marks) for _ in range(3)])
+    member(marks, sys.argv[1], sys.argv[3:])
+"""
+
+
+@pytest.mark.parametrize("deed", ["worker", "node", "write"])
+def test_a_helper_is_not_lost_in_silence_with_its_worker(tmp_path, deed):
+    with running_cluster(tmp_path / "cluster", nodes=3, slots=1) as cluster:
+        nodes = [str(node["pid"]) for node in cluster.status()["nodes"]]
+        args = deed, late_writes.__name__, *nodes
+        outcome = run(cluster.runner, tmp_path / "work", KILLED, args=args)
+    notice = r"start \(\S*script.py:\d+\) left saver running, which was lost with its worker"
+    assert len(re.findall(notice, outcome.stderr)) == 1, str(outcome)
+    is_refused = "saver running, which wrote notes" in outcome.stderr
+    assert bool(outcome.status) == is_refused == (deed == "write"), str(outcome)

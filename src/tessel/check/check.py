@@ -21,6 +21,7 @@ from tessel.check.outcomes import Outcomes
 from tessel.check.reads import watch_reads
 from tessel.check.residue import Residue
 from tessel.check.sequential import Sequential
+from tessel.check.unfollowed import Unfollowed
 from tessel.check.unsynced import Unsynced, overlap
 from tessel.client.link import JobStopped
 from tessel.client.options import RunOptions
@@ -58,6 +59,7 @@ class Checker(Sequential):
         self._findings = findings = Findings()
         self._files, self._unsynced = FileCheck(findings), Unsynced(findings)
         self._residue, self._blank_reads = Residue(findings), BlankReads()
+        self._unfollowed = Unfollowed(findings)
 
     def run(
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
@@ -78,6 +80,10 @@ class Checker(Sequential):
             changed = self._blank_reads.differences(
                 task, caller, call, paths, _blanks(shape, given)
             )
+            if not self._outcomes.has_compared:
+                reads = (use for use in shape.paths if use.mode in (Mode.READ_FILE, Mode.READ_DIR))
+                only_read = paths_in([given[use.key] for use in reads])
+                self._unfollowed.try_call(task, caller, call, paths, only_read)
             faults = self._findings.reports
             writes = (use.mode not in (Mode.READ_FILE, Mode.READ_DIR) for use in shape.paths)
             with self._residue.watching(task, caller, bool(shape.objects) or any(writes)):

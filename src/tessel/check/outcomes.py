@@ -67,6 +67,10 @@ class Outcomes:
         except undo.Refused as refusal:
             raise JobStopped(f"--check cannot undo its rehearsal: {refusal}") from None
 
+    @property
+    def has_compared(self) -> bool:
+        return not self._obstacle
+
     def report(self, findings: Findings) -> None:
         if self._obstacle:
             findings.note(f"not compared with a normal run: {self._obstacle}", self._script)

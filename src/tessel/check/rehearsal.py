@@ -9,8 +9,8 @@ import os
 import signal
 import stat
 import sys
-import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,11 +21,11 @@ from tessel.check.findings import place_of
 from tessel.client.options import RunOptions
 from tessel.paths import hooks, transaction
 from tessel.script.start import runner
+from tessel.system import clocks
 from tessel.undo import rehearsals
 from tessel.values import untracked
 
 NORMAL, SEQUENTIAL = "normal", "sequential"
-_GROUP, _BEGAN = os.getpid(), time.time()
 
 
 def main() -> None:
@@ -43,31 +43,36 @@ def main() -> None:
 
     def on_start() -> None:
         rehearsals.confine((transaction.current or transaction.begin(options, title)).run)
-        untracked.listeners.insert(0, _end)
-        sys.addaudithook(_end_if_seen)
+        untracked.listeners.insert(0, partial(_end, os.getpid()))
+        end_before_being_seen()
         if options.sequential:
             _note_lines(notes)
 
     runner.run(options, on_start)
 
 
-def _end(*_: object) -> None:
-    os.killpg(_GROUP, signal.SIGKILL)
+def end_before_being_seen() -> None:
+    """This process must lead its group."""
+    sys.addaudithook(partial(_end_if_seen, os.getpid(), clocks.local().now_ns))
 
 
-def _end_if_seen(event: str, arguments: tuple[Any, ...]) -> None:
+def _end(group: int, *_: object) -> None:
+    os.killpg(group, signal.SIGKILL)
+
+
+def _end_if_seen(group: int, began_ns: int, event: str, arguments: tuple[Any, ...]) -> None:
     if event == "socket.sendto":
-        _end()
+        _end(group)
     elif event == "open" and type(arguments[0]) is not int:
         with suppress(OSError), hooks.unwatched, undo.paused():
             status = os.stat(arguments[0])
-            if stat.S_ISFIFO(status.st_mode) and status.st_ctime < _BEGAN:
-                _end()
-    elif event in ("os.kill", "os.killpg") and arguments[0] not in (0, _GROUP) and arguments[1]:
+            if stat.S_ISFIFO(status.st_mode) and status.st_ctime_ns < began_ns:
+                _end(group)
+    elif event in ("os.kill", "os.killpg") and arguments[0] not in (0, group) and arguments[1]:
         with suppress(psutil.NoSuchProcess), hooks.unwatched:
             target = psutil.Process(abs(arguments[0]))
             if psutil.Process() not in (target, *target.parents()):
-                _end()
+                _end(group)
 
 
 def _note_lines(file: str) -> None:

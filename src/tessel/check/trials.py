@@ -12,7 +12,7 @@ import stat
 import sys
 import tempfile
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 
 from tessel.paths import hooks
@@ -26,6 +26,7 @@ from tessel.worker.files.view import View
 
 Outcome = dict[str, int]  #: A checksum for each thing that a call made, by its name for the user.
 Prepare = Callable[[], None]
+Around = Callable[[View], AbstractContextManager[object]]  #: If it raises, there is no outcome.
 _MAX_COPY = 256 * 2**20
 _SHARED_FILE = re.compile(r" rw-s .* /(?!dev/|memfd:|SYSV)")
 
@@ -43,17 +44,19 @@ def differences(
 ) -> list[str]:
     """Name what a call makes that is another after one of the `others` than after `usual`."""
     with hooks.unwatched:
-        first = _trial(call, usual, named)
+        first = trial(call, usual, named)
         for prepare in others if first else ():
-            other = _trial(call, prepare, named)
+            other = trial(call, prepare, named)
             names = sorted({*first, *other} - open_paths(to_write=True))  # Not a trial's own.
             if other and (changed := [n for n in names if first.get(n) != other.get(n)]):
-                again = _trial(call, usual, named)  # A time or an unseeded draw differs anyway.
+                again = trial(call, usual, named)  # A time or an unseeded draw differs anyway.
                 return [name for name in changed if again.get(name) == first.get(name)]
     return []
 
 
-def _trial(call: Callable[[], object], prepare: Prepare, named: list[str]) -> Outcome:
+def trial(
+    call: Callable[[], object], prepare: Prepare, named: list[str], around: Around = nullcontext
+) -> Outcome:
     """Return what `call` makes after `prepare`, or nothing if the child does not get that far.
 
     In temporary folders, only the `named` paths count.
@@ -65,7 +68,7 @@ def _trial(call: Callable[[], object], prepare: Prepare, named: list[str]) -> Ou
     try:
         if not (child := os.fork()):
             try:
-                _run(folder, call, prepare, named)
+                _run(folder, call, prepare, named, around)
             finally:
                 os._exit(0)
         os.waitpid(child, 0)
@@ -76,7 +79,9 @@ def _trial(call: Callable[[], object], prepare: Prepare, named: list[str]) -> Ou
         tree.remove(folder)
 
 
-def _run(folder: str, call: Callable[[], object], prepare: Prepare, named: list[str]) -> None:
+def _run(
+    folder: str, call: Callable[[], object], prepare: Prepare, named: list[str], around: Around
+) -> None:
     _detach(printed := f"{folder}/printed")
     prepare()
     os.mkdir(f"{folder}/view")
@@ -85,10 +90,11 @@ def _run(folder: str, call: Callable[[], object], prepare: Prepare, named: list[
         view.track(each)
     view.clear()
     view.enter_directory(start := os.getcwd())
-    try:
-        made = call()
-    except Exception as error:
-        made = repr(error)
+    with around(view):
+        try:
+            made = call()
+        except Exception as error:
+            made = repr(error)
     sys.stdout.flush()
     view.table.flush_streams()
     outcome = {"result": checksum_all(codec.encode([made]))}

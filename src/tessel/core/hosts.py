@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 import xxhash
 
+from tessel.protocol.files import LateWrite
 from tessel.protocol.heads import Member
 
 _FIRST_BENCH_SECONDS, _MAX_BENCH_SECONDS = 0.1, 8.0
@@ -31,6 +32,7 @@ class Host:
     load: int = 0  #: Cores claimed by the units that it has.
     bundled: int = 0  #: The part of that which is for bundles.
     kinds: set[int] = field(default_factory=set)
+    last_words: dict[str, LateWrite] = field(default_factory=dict)  #: By helper: `Late.DIED`.
     strikes: int = 0
     benched_until: float = 0.0
     recall_after: float = 0.0

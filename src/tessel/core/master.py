@@ -39,7 +39,7 @@ from tessel.core.undeclared.retiring import Retiring
 from tessel.core.underway import Underway
 from tessel.core.writers import Writers
 from tessel.protocol import nodes, script
-from tessel.protocol.files import LateWrite
+from tessel.protocol.files import Late, LateWrite
 from tessel.protocol.framing import Address
 from tessel.protocol.heads import JobRecord
 from tessel.protocol.offers import Lapsed
@@ -218,6 +218,8 @@ class Master:
 
     def on_lost(self, host: Host) -> None:
         host.alive = False
+        for word in host.last_words.values():
+            self.outbox.tell(word)
         self.dispatcher.abandon(host)
         self.dispatcher.backlog.leave(host)
         self.adoptions.on_lost(host)
@@ -278,7 +280,10 @@ class Master:
                     self.writers.spare(host)
             case LateWrite():
                 message.call = self.graph.describe(self.graph.versions.producer[message.starter])
-                self.outbox.tell(message)
+                if message.how is Late.STAYS:
+                    message.how, host.last_words[message.helper] = Late.DIED, message
+                else:
+                    self.outbox.tell(message)
             case nodes.Unfit(reason):
                 self.roster.on_unfit(host, reason, self.now)
         self.commits.review_packs()

@@ -310,7 +310,7 @@ static bool only_sends(int socket) {
 }
 
 /* The C library asks these for the names of users and hosts, which changes nothing. */
-static bool names_accounts(const char *address) {
+bool names_accounts(const char *address) {
     return strstr(address, "/run/nscd/") || strstr(address, "/sss/pipes/nss") ||
            strstr(address, "/run/systemd/userdb/");
 }

@@ -323,6 +323,7 @@ void note_loaded_libraries(void);
 extern THREADS_OWN bool has_loaded; /* Since this thread last called that. */
 void note_unseen(const char *path, const char *reason);
 void note_listener(int socket);
+bool names_accounts(const char *address);
 void note_connection(Call *call, int socket, const struct sockaddr *address, socklen_t size);
 void after_connection(Call *call, bool is_refused);
 long sight_of(const char *path, How how, bool is_tracked);

@@ -48,6 +48,7 @@ typedef struct {
     uint32_t root_length;
     char root[ROOT_MAX];
     uint32_t signals;     /* How many the call has sent. */
+    uint32_t confined;    /* See `end_if_confined`. */
     uint32_t sorts_names; /* See `listings.c`. */
     struct {
         pid_t process, parent;
@@ -431,6 +432,16 @@ int tessel_view_opening(const char *name) {
 int tessel_view_has_asked(void) { return table->has_asked; }
 
 void tessel_view_retain(int change) { table->retaining += change; }
+
+void tessel_view_confine(void) { table->confined = KERNEL(getpid); }
+
+/* A trial of `--check`, which leads its process group, must not repeat anything on a server. */
+void end_if_confined(void) {
+    if (table->confined) {
+        KERNEL(kill, -(long)table->confined, SIGKILL);
+        KERNEL(kill, KERNEL(getpid), SIGKILL);
+    }
+}
 
 void note_outing(void) { table->outings = 1; }
 

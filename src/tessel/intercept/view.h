@@ -92,6 +92,7 @@ enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
 enum { OUT_OF_TURN = 8, TOOK_TURN = 16, HAS_LOCK = 32, HAS_UNTRACKED_OPEN = 64 }; /* `locks.c` */
 enum { CHANGED_UNTRACKED = 4096, DIVERTED = 16384 };                              /* `locks.c` */
 enum { HAS_UNTRACED = 32768 };                  /* `untraced.c` */
+enum { HAS_CONNECTED = 1 << 29, HAS_LISTENED = 1 << 30 };
 enum { HAS_BELIEFS = 1 << 26 };                 /* `tessel.worker.files.new_folders` */
 enum { ENSURED = 'x', QUESTIONED = 'q' };       /* Its events. */
 enum { HAS_APPENDS = 1 << 20, HAS_LET_OFF = 1 << 27 }; /* `purposes.c` */
@@ -240,6 +241,7 @@ int check_lock(int descriptor, bool waits);
 int check_untracked_change(const Place *place, unsigned state);
 int check_untracked_open(const Place *place, int flags);
 void note_outing(void);
+void end_if_confined(void);
 void note_untracked(const Place *place);
 
 /* purposes.c. A `caller` is the address from which a hook was called, or NULL. */

@@ -28,7 +28,7 @@ from tessel.node.stderr import StderrPipe
 from tessel.node.stillness import Stillness
 from tessel.node.stopwatch import Sampler, Stopwatch, is_stopped, turns
 from tessel.protocol import template
-from tessel.protocol.files import LateWrite
+from tessel.protocol.files import Late, LateWrite
 from tessel.protocol.framing import Message
 from tessel.protocol.nodes import Cause, Returned, Unfit
 from tessel.protocol.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Work
@@ -59,6 +59,7 @@ class _Worker:
     timers: dict[str, asyncio.TimerHandle] = field(default_factory=dict)
     idle_since: float = 0.0
     is_spent: bool = False
+    last_word: LateWrite | None = None  # For the script, if it is lost.
     has_crashed: bool = False  # Its files are being kept, and its unit is then returned.
     stopped_looks: int = 0  # In a row,
     stopped_turns: bytes = b""  # and with these. A limiter such as `cpulimit` lets it run between.
@@ -285,6 +286,8 @@ class WorkerPool:
 
     def _on_news(self, worker: _Worker, news: _News) -> None:
         if isinstance(news, LateWrite):
+            if news.how is Late.STAYS:
+                worker.last_word = msgspec.structs.replace(news, how=Late.DIED)
             self._session.line.send(news)
             return
         if isinstance(news, Spent):
@@ -365,6 +368,8 @@ class WorkerPool:
     def _lose(self, worker: _Worker, cause: Cause, detail: str, kept: str = "") -> None:
         unit = worker.unit
         self._end(worker)
+        if worker.last_word:
+            self._session.line.send(worker.last_word)
         if unit is not None:
             self._session.on_worker(unit, Returned(unit, cause, detail, remains=kept))
 

@@ -87,14 +87,23 @@ class Dates:
         self._clocks: dict[int, tuple[int, int]] = {}  # By device: its lead, and its resolution.
         self._timelines = {_LOCAL: _Timeline()}  # By device.
         self._of_folder: dict[str, _Timeline] = {}  # For the paths of the latest `reach`.
-        # The script's latest files: each with its timeline, its time, and the least that is new.
-        self._own: deque[tuple[str, _Timeline, int, int]] = deque(maxlen=_OPEN_AT_ONCE)
+        # The script's latest files: each with its timeline, its time, the least that is new, and
+        # whether only its status changes.
+        self._own: deque[tuple[str, _Timeline, int, int, bool]] = deque(maxlen=_OPEN_AT_ONCE)
         self._set: deque[tuple[str, int]] = deque(maxlen=_OPEN_AT_ONCE)  # Times that it has set.
+        self._open_writes: dict[str, int] = {}  # The last change time of each open file.
+        self.before_reach: Callable[[], None] = lambda: None
         self._wrote_at = 0  # The last version before the script's latest write.
+
+    @property
+    def has_dated(self) -> bool:
+        """Whether any task's file has been given a time."""
+        return bool(self._of_folder)
 
     def reach(self, tickets: Mapping[str, int], ranks: int) -> None:
         """These tasks' paths are about to be published. A tree may need `ranks` times."""
         self.date_own_files()
+        self.before_reach()
         places = {folder: _locate(folder) for folder in set(map(os.path.dirname, tickets))}
         last = max(tickets.values())
         for device, folder in dict(places.values()).items():
@@ -130,7 +139,7 @@ class Dates:
         first, last = (run := this_run()).start, max(run.stop, timeline.times[-1])
         return {when: timeline.version_at(when) for when in times if first <= when <= last}
 
-    def saw_write(self, path: str) -> None:
+    def saw_write(self, path: str, *, is_of_status: bool = False) -> None:
         """The script is about to write a file, which must not seem older than tasks' files."""
         last, (device, folder) = self._next_ticket() - 1, _locate(os.path.dirname(path) or "/")
         if device not in self._clocks:
@@ -147,13 +156,26 @@ class Dates:
             now = timeline.times[-1] + _ROOM_NS if lead else time.time_ns()
         else:
             if lead:  # The file may show that the next tick has begun.
-                self._own.append((path, timeline, tick, tick))
+                self._own.append((path, timeline, tick, tick, is_of_status))
             return
         timeline.reach(last, 1, now - _STEP_NS)
         timeline.add(last, now, _STEP_NS)
         if follows_call or timeline.times[-1] > tick or lead:
             least = tick - (max(resolution, _DOUBT_NS) if lead else 0)
-            self._own.append((path, timeline, timeline.times[-1], least))
+            self._own.append((path, timeline, timeline.times[-1], least, is_of_status))
+
+    def saw_open_write(self, path: str, ticket: int) -> None:
+        """The script has written to a file that it had open, before the call with this ticket."""
+        with suppress(OSError):
+            when = (status := lstat(path)).st_ctime_ns
+            timeline = self._timelines.get(status.st_dev)
+            if timeline and self._open_writes.get(path) != when:
+                self._open_writes[path] = when
+                timeline.reach(ticket - 1, 1, when - _STEP_NS)
+                timeline.add(ticket - 1, when, _STEP_NS)
+                true_times.give(status, timeline.times[-1], is_change=True)
+                if when == status.st_mtime_ns:
+                    true_times.give(status, timeline.times[-1], is_change=False)
 
     def saw_dating(self, path: str, when: int) -> None:
         """The script is about to set a time, which may be a true one that it has copied."""
@@ -169,7 +191,7 @@ class Dates:
                     self._set.remove((path, when))
                     true_times.give(status, when, is_change=False)
         for row in self._own.copy() if self._own else ():
-            path, timeline, when, least = row
+            path, timeline, when, least, is_of_status = row
             with suppress(OSError, ValueError):  # Another thread may have taken the row.
                 if (status := lstat(path)).st_ctime_ns < least:
                     continue
@@ -177,7 +199,7 @@ class Dates:
                 if status.st_ctime_ns > timeline.times[-1]:
                     timeline.add(0, status.st_ctime_ns, _STEP_NS)
                 true_times.give(status, when := max(when, status.st_ctime_ns), is_change=True)
-                if status.st_ctime_ns == status.st_mtime_ns:
+                if status.st_ctime_ns == status.st_mtime_ns and not is_of_status:
                     true_times.give(status, when, is_change=False)
 
     def before_program(self) -> None:
@@ -229,14 +251,20 @@ def _locate(folder: str) -> tuple[int, str]:
 
 def last_rank(content: Tree) -> int:
     """Return how many times a tree's files may need."""
-    return len({(each.age, each.later) for each in (FRESH, *content.stamps.values())})
+    return len(_moments((FRESH, *content.stamps.values())))
 
 
-def _planned(content: Tree, span: range, lineup: Lineup | None) -> dict[str, tuple[Stamp, int]]:
-    """Return each file's stamp, and its time unless the disk has it already."""
+def _moments(stamps: Iterable[Stamp]) -> set[tuple[int, int]]:
+    return {moment for each in stamps for moment in ((each.age, each.later), each.change)}
+
+
+def _planned(
+    content: Tree, span: range, lineup: Lineup | None
+) -> dict[str, tuple[Stamp, int, int]]:
+    """Return each file's stamp, and its two times unless the disk has it already."""
     files = (name for name, mode, _ in content.items if S_ISREG(mode))
     stamps = {name: content.stamps.get(name, FRESH) for name in files}
-    moments = sorted({(stamp.age, stamp.later) for stamp in stamps.values()})
+    moments = sorted(_moments(stamps.values()))
     version, _, span_of = lineup or (0, 0, None)
     if span_of and all(age < version for age, _ in moments):  # An edit can have taken calls away.
         latest = dict(moments)
@@ -244,7 +272,11 @@ def _planned(content: Tree, span: range, lineup: Lineup | None) -> dict[str, tup
     else:
         made_up = {moment: _part(span, at, len(moments)) for at, moment in enumerate(moments)}
     return {
-        name: (stamp, made_up[stamp.age, stamp.later] if stamp.time_ns is None else stamp.time_ns)
+        name: (
+            stamp,
+            made_up[stamp.age, stamp.later] if stamp.time_ns is None else stamp.time_ns,
+            made_up[stamp.change],
+        )
         for name, stamp in stamps.items()
     }
 
@@ -254,7 +286,7 @@ def times_in(
 ) -> dict[str, int]:
     """Return each file's time, for a tree at `staged` that is to replace the one at `old`."""
     times, (version, first, _) = {}, lineup or (0, 0, None)
-    for name, (stamp, when) in _planned(content, span, lineup).items():
+    for name, (stamp, when, _) in _planned(content, span, lineup).items():
         was_there = not stamp.is_fresh and version - stamp.age < first and exists(old + name)
         if (was_there and are_same(staged + name, old + name)) or (
             not stamp.is_written and exists(old + name)
@@ -265,13 +297,14 @@ def times_in(
     return times
 
 
-def show_tree(path: str, content: Tree, span: range, lineup: Lineup | None, ticket: int) -> None:
+def show_tree(path: str, content: Tree, span: range, lineup: Lineup | None) -> None:
     """Give a task's output, which has just reached the disk, its `true_times`."""
-    began = lineup.span_of(min(ticket, lineup.version)).start if lineup else span.start
     folders: dict[str, int] = {}
-    for name, (stamp, when) in _planned(content, span, lineup).items():
-        is_copy = stamp.time_ns is not None or (stamp.is_fresh and when < began)
-        changed_ns, folder = span[-1] if is_copy else when, name.rpartition("/")[0]
+    for name, (stamp, when, changed_ns) in _planned(content, span, lineup).items():
+        folder = name.rpartition("/")[0]
+        if stamp.changed and not stamp.is_written:
+            with suppress(OSError):
+                true_times.give(lstat(path + name), changed_ns, is_change=True)
         if stamp.is_written and show_file(path + name, when, changed_ns) and name:
             folders[folder] = max(changed_ns, folders.get(folder, 0))
     is_new = all(stamp.is_fresh and stamp.is_written for stamp in content.stamps.values())

@@ -20,7 +20,7 @@ from stat import S_IFREG, S_IMODE, S_IRWXU, S_ISDIR, S_ISREG, S_IWUSR
 
 from tessel.client.link import JobStopped, Link
 from tessel.intercept import observer
-from tessel.paths import rights
+from tessel.paths import rights, true_times
 from tessel.paths.followers import Followers
 from tessel.paths.loans import Loans
 from tessel.paths.merge import changed_meanwhile, is_folder, is_held, is_in_use, open_paths
@@ -130,7 +130,9 @@ class Disk:
             is_movable = is_movable and (not base or base.is_still("", path, status))
         if is_movable and not is_open and not is_held(path):
             with self.lock, self.loans.moving(path, partial(self.old_content, path)):
+                changed_ns = true_times.of(status, is_change=True)
                 if self._set_aside(path):
+                    true_times.give(lstat(self.old_content(path)), changed_ns, is_change=True)
                     if base:
                         self._bases[path] = base
                     return True

@@ -11,7 +11,7 @@ from typing import Any
 
 from tessel.client.link import Link
 from tessel.intercept import observer
-from tessel.paths import databases, grounds, hooks, spent
+from tessel.paths import change_times, databases, grounds, hooks, spent
 from tessel.paths.ahead import Ahead
 from tessel.paths.describe import Describer, Paths
 from tessel.paths.disk import Disk
@@ -100,6 +100,7 @@ class Files:
         self.programs = disk.programs
         self._snapshots = snapshots = Snapshots(link, table, disk, discard)
         staging = Staging(link, disk)
+        self._is_flushed = False
         self.has_pending = False  #: Whether any path has ever been pending.
         self._history = history = History(link, table, disk, hints := Hints(sites))
         past, written = Past(link, table, disk, history), Written()
@@ -115,7 +116,7 @@ class Files:
         self.open_files = looks.open_files
         self._twins = twins = Twins(link, table, disk, past)
         writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites, twins)
-        gifts = Gifts(link, past, sites, Order(past, publisher.dates))
+        self._gifts = gifts = Gifts(link, past, sites, Order(past, publisher.dates))
         late = LateWrites(link, disk, table, past, looks)
         self.retirer = Retirer(link, disk, past, written, hints, gifts, writes, late, settle)
         self._scratch = scratch = Scratch(link, table, disk)
@@ -256,12 +257,17 @@ class Files:
                 if is_still and self._history.safe_until() > ticket:
                     self._publish_in_use(paths, ticket)
 
-    def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
+    def progress(
+        self, settled: int, notes: list[tuple[int, int, bytes]], failed: list[int]
+    ) -> None:
         """Take the workers' notes on newly settled tasks. Never blocks."""
         self._history.progress(settled, failed)
         self._ahead.release(settled, failed)
-        for ticket, note in notes:
+        for ticket, site, note in notes:
             for kind, subject in marshal.loads(note):
+                if kind == "server":
+                    self._gifts.note_server(site, subject)
+                    continue
                 if kind == "named":
                     self._scratch.name(subject)
                     continue
@@ -370,6 +376,7 @@ class Files:
             if failure and has_raised:
                 self._ahead.go_back(failure)
             self._disk.flush()
+            self._is_flushed = True
             if not paths:
                 self._ahead.saw_all_published()
 
@@ -408,6 +415,9 @@ class Files:
         with unwatched:
             self.temporaries.close()
             self._disk.put_all_back()
+            if self._is_flushed and self._publisher.dates.has_dated:
+                self._publisher.dates.date_own_files()
+                change_times.put_in_order(self._disk.run)
 
     def _is_behind(self) -> bool:
         root, link = self._scratch.root, self._link

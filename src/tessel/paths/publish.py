@@ -78,6 +78,8 @@ class Publisher:
         #: For a path that had a file on disk, the ticket and line of the first task to write it.
         self.overwriting: dict[str, tuple[int, str]] = {}
         self.dates = Dates(lambda: link.next_ticket)
+        self.dates.before_reach = past.find_open_writes
+        past.on_open_write = self.dates.saw_open_write
         snapshots.before_times = self.dates.date_own_files
         self.fetched_bytes = 0  #: Of the versions that were not staged.
         # The disk's lock guards these two.
@@ -386,7 +388,7 @@ class Publisher:
         files = disk.written_in(top) if is_ahead else []
         for each, layer in zip(group, layers, strict=True):
             if layer.span:
-                show_tree(each.path, layer.content, layer.span, layer.lineup, each.ticket)
+                show_tree(each.path, layer.content, layer.span, layer.lineup)
             self._shown[each.path] = _Shown(checksum_of(layer.content), tuple(files))
             files = []
 

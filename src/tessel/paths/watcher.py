@@ -88,7 +88,7 @@ class Watcher:
             "os.symlink": on(self._symlink, 1, 2),
             "os.truncate": lambda arguments: self._open(arguments[0], os.O_RDWR),
             "os.chmod": on(partial(self._restamp, how=How.CHMOD), 0, 2),
-            "os.chown": on(look, 0, 3),
+            "os.chown": on(self._restamp, 0, 3),
             "os.utime": on(self._date, 0, 1, 2, 3),
             "sqlite3.connect": on(self._connect, 0),
             "mmap.__new__": on(self._map, 0, 2),
@@ -231,6 +231,7 @@ class Watcher:
         # A folder's new mode may shut out what tasks have yet to put there.
         if name := self._look(CONTENTS if how is How.CHMOD else ITSELF, path, folder):
             self._note(how, name)
+            self._publisher.dates.saw_write(name.real, is_of_status=True)
 
     def _date(self, path: object, seconds: Any, ns: Any, folder: int | None) -> None:
         self._restamp(path, folder, How.UTIME)
@@ -277,6 +278,8 @@ class Watcher:
         if name := self._look(ITSELF, path, folder):
             self._note(How.READ if exists(name.real) else How.WRITE, name, may_wait=False)
             self._disk.saw_folder_made(name.real)
+            if not exists(name.real):
+                self._publisher.dates.saw_write(name.real)
 
     def _change_directory(self, path: object) -> None:
         self._note(How.READ, self._look(ITSELF, path))
@@ -299,6 +302,7 @@ class Watcher:
             self._note(How.REMOVE, moved := self._unfollowed(source, source_folder))
             if moved and (goal := self._unfollowed(target, folder)):
                 self._looks.before_move(moved.real, goal.real)
+                self._publisher.dates.saw_write(goal.real, is_of_status=True)
             self._changing(name.real, leaving=False)
         self._remove(target, folder, how=How.WRITE)
 

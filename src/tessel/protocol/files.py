@@ -42,6 +42,8 @@ class Late(IntEnum):
     SIGNAL = 2  #: The running call has made the file, and is polling.
     LOST = 3  #: A helper has written it, and no call can take that.
     UNBOUND = 4  #: A helper has missed a global, which is named in place of a path.
+    STAYS = 5  #: The worker has one that may wake unasked. The node and the master keep this,
+    DIED = 6  #: and pass it on in this form if they lose that worker.
 
 
 class LateWrite(Message):

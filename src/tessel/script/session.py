@@ -406,7 +406,7 @@ class Session(engine.Engine):
                 if content.printed:
                     printed.append((report.ticket, report.site, content.printed))
                 if content.files:
-                    notes.append((report.ticket, content.files))
+                    notes.append((report.ticket, report.site, content.files))
         if self._waiter is not None:
             unfinished = [report.ticket for report in reports if report.failed]
             self._waiter.aliases.take_reports(settled, reviews, unfinished)

@@ -22,6 +22,10 @@ def local() -> Reading:
     return Reading(time.clock_gettime_ns(_KERNEL_FILE_CLOCK), 1, True)
 
 
+def tick_seconds() -> float:
+    return time.clock_getres(_KERNEL_FILE_CLOCK)
+
+
 def read(folder: str) -> Reading:
     """Read the clock of a folder that can be written to, by making a file that has no name."""
     before = local().now_ns

@@ -62,6 +62,17 @@ class Stamp(NamedTuple):
     age: int = 0  #: By how many versions its writing came before the tree's.
     later: int = 0  #: How many files the same task wrote after it.
     holes: Holes = ()
+    #: If its status changed after the time that it shows: by how many versions, and a `later`.
+    changed: tuple[int, int] | None = None
+
+    @property
+    def change(self) -> tuple[int, int]:
+        """Return an `age` and a `later` for its change time."""
+        ahead, later = self.changed or (0, self.later)
+        return self.age - ahead, later
+
+    def aged(self, versions: int) -> "Stamp":
+        return self._replace(age=self.age + versions) if self.is_written or self.changed else self
 
 
 FRESH = Stamp(1)
@@ -259,7 +270,10 @@ def is_lone(end: Buffer) -> bool:
 
 
 def _encode_stamps(stamps: Stamps) -> bytes:
-    rows = {name: tuple(stamp) if stamp.holes else stamp[:-1] for name, stamp in stamps.items()}
+    rows = {
+        name: tuple(stamp) if stamp.changed else stamp[: -1 if stamp.holes else -2]
+        for name, stamp in stamps.items()
+    }
     return marshal.dumps(rows, 2)
 
 

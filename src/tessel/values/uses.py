@@ -59,13 +59,14 @@ class Reading(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Shown(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
-    """A file's modification time, as a task's Python code has read it or is to."""
+    """One of a file's times, as a task's Python code has read it or is to."""
 
     time_ns: int
     name: bytes = b""  #: If the file is undeclared.
     #: How many versions before the call it was written, if the time is made up or given,
     back: int | None = None
     later: int = 0  #: and how many of that version's files came later.
+    is_change: bool = False  #: Whether it is an undeclared file's change time.
 
 
 class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

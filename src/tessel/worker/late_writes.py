@@ -55,14 +55,18 @@ class LateWrites:
         self._exposed: dict[str, object] = {}  # Threads that others can wake, with their `pulse`.
         self._told: set[str] = set()  # What the running call's helpers have written.
         self._ticket = self._attempt = self._polls = self._polling = 0
-        self._is_idle = self._offers = False
+        self._amounts: dict[str, object] = {}  # What each thread had `written` before that call.
+        self._is_idle = self._offers = self._has_told_stay = False
 
     def watch(self, view: View, name: str, number: int, *, is_program: bool) -> None:
         """A task ends, and this program or thread goes on."""
         self._start(view)
         with self._lock:
+            is_new = number not in self._helpers
             self._helpers.setdefault(number, (name, self._ticket))
             self._programs.update([number] * is_program)
+            if is_new:
+                self._find_exposed()
 
     def offer_signals(self, view: View) -> None:
         """The script has a thread, which may be waiting for a running task's file."""
@@ -98,6 +102,7 @@ class LateWrites:
             return 0
         held, table = {log.path for log in self.logs}, self._view.table  # No event says who writes.
         paths, shared = (held.union(table.paths_with(event)) for event in (BY_HELPER, BY_CALL))
+        paths |= self._told
         writes = {write.path: at for at, write in enumerate(uses.writes)} if uses else {}
         for path in paths:
             if not uses or (at := writes.get(path)) is None:
@@ -153,7 +158,11 @@ class LateWrites:
 
     def _check(self, view: View) -> None:
         if not self._is_idle and self._has_woken():  # The worker may be killed during the call.
-            for path in set(view.table.paths_with(BY_HELPER)) - self._told:
+            paths = set(view.table.paths_with(BY_HELPER))
+            if any(waking.written(each) != amount for each, amount in self._amounts.items()):
+                logs = self.logs.copy()
+                paths.update(g.path for g in logs if os.stat(g.place).st_size != g.status.st_size)
+            for path in paths - self._told:
                 self._told.add(path)
                 self._tell(Late.DURING, path)
         if self._is_idle:
@@ -221,13 +230,22 @@ class LateWrites:
         for number in [each for each in self._helpers if not is_running(each)][:-1]:
             del self._helpers[number]
         self._programs &= self._helpers.keys()
+        threads, exposed = self._find_exposed()
+        self._amounts = {each: waking.written(each) for each in threads if exposed and self.logs}
+        self._exposed = {each: waking.pulse(each) for each in exposed}
+        self._told, self._attempt = set(), 1 + int.from_bytes(os.urandom(7))
+        view.table.tell_writers(waking.mark(threads) if self._exposed else 0)
+
+    def _find_exposed(self) -> tuple[list[str], list[str]]:
+        """Return all helpers' threads, and those that others can wake."""
         threads = [each for pid in self._programs for each in threads_of(pid)]
         threads += (f"/proc/self/task/{each}" for each in self._helpers.keys() - self._programs)
         # A wait for Python's lock has a timeout too. The first look gives a thread that lock.
         exposed = [each for each in threads if waking.is_exposed(each) and waking.is_exposed(each)]
-        self._exposed = {each: waking.pulse(each) for each in exposed}
-        self._told, self._attempt = set(), 1 + int.from_bytes(os.urandom(7))
-        view.table.tell_writers(waking.mark(threads) if self._exposed else 0)
+        if exposed and not self._has_told_stay:
+            self._has_told_stay = True
+            self._tell(Late.STAYS, "")
+        return threads, exposed
 
 
 def _written(view: View) -> Iterable[tuple[str, Entry]]:

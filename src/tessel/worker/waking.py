@@ -53,6 +53,11 @@ def pulse(thread: str) -> object:
     return (is_asleep and re.findall(r"ctxt_switches:\s*(\d+)", status)) or object()
 
 
+def written(thread: str) -> object:
+    """Return what stays the same until it writes to any descriptor, or ends."""
+    return re.findall(r"wchar: (\d+)", read(f"{thread}/io"))
+
+
 def mark(threads: list[str]) -> int:
     """Give them an I/O priority of their own, which their threads and programs inherit."""
     priority = _MARK + (_libc.syscall(_GET_PRIORITY, 1, 0) == _MARK)

@@ -1,7 +1,8 @@
-#: Wrong answers
-#: A program that cannot be followed is handed a file's path, and also uses a name of its own for it. It
-#: finds the disk's state if nothing is there yet, or if it only asks for the status. Use only the path.
-#: A server that a task asks to read a path, as through paramiko, sees the disk too.
+#: Proven limits
+#: A program that cannot be followed is handed a file's path, and also uses a name of its own for it. It finds the disk's state if nothing is
+#: there yet, or if it only asks for the status. So the result can vary between runs. The run names the line. `--check` finds it in a line's first two
+#: calls, for a file that the run has written. Use only the path. A server that a task asks to read a path, as through paramiko, sees the disk too,
+#: and the run names that line too, unless the task also listens. `--check` does not find that.
 #: Shows: another stdout: exit status 0
 """A watch on the disk hears only of files that are opened."""
 

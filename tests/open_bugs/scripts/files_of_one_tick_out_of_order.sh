@@ -1,6 +1,7 @@
 #: Proven limits
 #: Outputs' times can be only microseconds apart, as if tasks took no time. Lustre keeps whole seconds, so there they are equal after the run,
-#: in copies that the script's programs make, and for a task's program if they are undeclared. Number the files.
+#: in copies that the script's programs make, and for a task's program if they are undeclared. On any disk, older files' change times can be equal after the run,
+#: if a tick of the clock for each file would take over 2% of its time. Number the files.
 #: Shows: FAULT: outputs have equal times
 # On a disk that keeps whole seconds, twelve tasks take over a second each. Line by line, their outputs have twelve times.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

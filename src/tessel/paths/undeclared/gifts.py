@@ -55,8 +55,12 @@ _IMPORTED = (
     "it has changed since an earlier run. Put it back, or add --fresh to run all tasks again",
 )
 _UNFOLLOWED = (
-    "runs `{}`, which Tessel cannot follow. It must use earlier tasks' files, and the task's own,"
-    " only by the paths that it is handed"
+    "runs `{}`, which Tessel cannot follow, so it cannot see what that opens. It must use the job's"
+    " files only by the paths that it is handed"
+)
+_SERVER = (
+    "talks to a server, and the disk may not have its version of {}. If the server is to read that"
+    " path, sync the file before the call, and the result after it"
 )
 _OTHER_LOGIN = (
     "runs again: it may have read ${0}, which has changed since. If that makes no difference, set"
@@ -105,7 +109,7 @@ class Gifts:
         self._needs: dict[int, _Needs] = {}
         self._blobs: dict[tuple[object, ...], int] = {}  # Of one `plan`.
         self._plans = 0
-        self._told: set[tuple[int, Cause | None]] = set()
+        self._told: set[tuple[int, Cause | str | None]] = set()
         self._redo, self._needs_replaced = Redo(0, {}, {}, [], []), False
         # By kind, the paths that its nodes lack: each with the first task to find that, or 0 once
         # a second has, for then every task will.
@@ -134,7 +138,10 @@ class Gifts:
                 " before that task had ended. Give each call a file of its own, or pass the path"
                 " through tessel.untracked if the program does not read it"
             )
-        self._tell(report, Cause.UNSEEN, _UNFOLLOWED.format(program))
+        self._tell(report.site, Cause.UNSEEN, _UNFOLLOWED.format(program))
+
+    def note_server(self, site: int, path: str) -> None:
+        self._tell(site, _SERVER, _SERVER.format(shown(path)))
 
     def forget_before(self, ticket: int) -> None:
         self._needs = {each: needs for each, needs in self._needs.items() if each >= ticket}
@@ -189,12 +196,14 @@ class Gifts:
                 raise self._refusal(report, each.path, "it keeps changing")
             if each.cause in _BY_TASKS and needs.misses[each.path] and report.floor >= 0:
                 self._redo.ordered_sites.append(report.site)
-                self._tell(report, None, f"now runs in order, since it uses {shown(each.path)}")
+                self._tell(
+                    report.site, None, f"now runs in order, since it uses {shown(each.path)}"
+                )
         cause, path = stale[0].cause, shown(stale[0].path)
         if cause is Cause.LOGIN:
-            self._tell(report, cause, _OTHER_LOGIN.format(stale[0].path))
+            self._tell(report.site, cause, _OTHER_LOGIN.format(stale[0].path))
         elif not (stale[0].old and self._past.replaces_nothing(stale[0].path, report.ticket)):
-            self._tell(report, cause, f"runs again: it used {path}, {_REASONS[cause]}")
+            self._tell(report.site, cause, f"runs again: it used {path}, {_REASONS[cause]}")
 
     def _isolate(
         self, task: Settled, stale: list[Stale], rest: list[Settled], checker: Checker
@@ -232,7 +241,7 @@ class Gifts:
             if each.cause in (Cause.OPENED, Cause.LOGIN):
                 continue
             if each.cause is Cause.TIME:
-                needs.times |= {shown.name or shown.time_ns: shown for shown in each.times}
+                needs.times |= {(one.name or one.time_ns, one.is_change): one for one in each.times}
                 continue
             if each.cause in _OF_LIBRARIES:
                 needs.group = needs.group if is_oldest else self._plans
@@ -383,10 +392,10 @@ class Gifts:
         status = sights.status_of(held.place)
         return self._past.viewer.sight(held.place, status, whole=True), Packed(held.place)
 
-    def _tell(self, report: Report, cause: Cause | None, text: str) -> None:
-        if (report.site, cause) not in self._told:
-            self._told.add((report.site, cause))
-            site = self._sites.by_number[report.site]
+    def _tell(self, number: int, cause: Cause | str | None, text: str) -> None:
+        if (number, cause) not in self._told:
+            self._told.add((number, cause))
+            site = self._sites.by_number[number]
             self._link.on_notice(f"{site.name} ({site.file}:{site.line}) {text}")
 
     def _opened_by_name(self, report: Report, path: str) -> JobStopped:

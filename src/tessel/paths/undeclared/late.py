@@ -27,6 +27,7 @@ class LateWrites:
         self.arrived: deque[LateWrite] = deque()  #: Any thread may add to it.
         self.waiting: dict[int, list[LateWrite]] = {}  #: By ticket.
         self._signals: dict[str, tuple[LateWrite, Sight]] = {}  # Those on disk.
+        self._dead: set[str] = set()  # Helpers that the user has been told of.
 
     def sort(self) -> None:
         while self.arrived:
@@ -41,7 +42,9 @@ class LateWrites:
                     f"{_suspect(write)}, which wanted the global `{path}` after that task had"
                     " ended. Join that thread in the task, or pass it all that it uses"
                 )
-            if write.how is Late.SIGNAL:
+            if write.how is Late.DIED:
+                self._tell_of_death(write)
+            elif write.how is Late.SIGNAL:
                 self._signal(write, path)
             else:
                 self.waiting.setdefault(write.ticket, []).append(write)
@@ -92,6 +95,14 @@ class LateWrites:
                             f" had to run again. {_FIX}"
                         )
                     self._add(write, path)
+
+    def _tell_of_death(self, write: LateWrite) -> None:
+        if (suspect := _suspect(write)) not in self._dead:
+            self._dead.add(suspect)
+            self._link.on_notice(
+                f"{suspect}, which was lost with its worker. So is anything that it was writing,"
+                " or had yet to write. If you need that, wait for it in the task"
+            )
 
     def _add(self, write: LateWrite, path: str) -> None:
         if os.path.isdir(os.path.dirname(path)) and not self._table.covers(path):

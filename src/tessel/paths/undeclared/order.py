@@ -22,7 +22,10 @@ class Order:
 
     def misplaced(self, times: list[Shown], ticket: int) -> str | None:
         """Return one of the undeclared paths, unless all is in order."""
-        truths = ((self._truth(each, ticket), each.time_ns) for each in times)
+        truths = [(self._truth(each, ticket), each.time_ns) for each in times]
+        for truth, shown in truths:  # The disk's change time only says when it was published.
+            if truth.is_change and truth.back is None and truth.time_ns != shown:
+                return path_of(truth.name)
         rows = sorted((self._rank(truth, ticket), shown) for truth, shown in truths)
         if all(a[1] < b[1] or a[0] == b[0] or _may_be_copy(a, b) for a, b in pairwise(rows)):
             return None
@@ -36,22 +39,26 @@ class Order:
             if each.back is not None:
                 when = self._dates.fix(path, ticket - each.back, each.later, len(times))
             version = self._dates.versions_at(path, [when]).get(when)
-            real.append(Shown(when, each.name, None if version is None else ticket - version))
+            back = None if version is None else ticket - version
+            real.append(Shown(when, each.name, back, is_change=each.is_change))
         return real
 
     def _truth(self, shown: Shown, ticket: int) -> Shown:
         if not shown.name:
             return shown
         held = self._past.at(path := path_of(shown.name), ticket)
-        place, when = held.place, held.mtime_ns
+        place, when = held.place, held.changed_ns if shown.is_change else held.mtime_ns
         if held.version and held.content:
             stamp = held.content.stamps.get(held.part, FRESH)
+            if shown.is_change and (stamp.is_written or stamp.changed):
+                age, later = stamp.change
+                return Shown(0, shown.name, ticket - held.version + age, later, is_change=True)
             if stamp.is_written and stamp.time_ns is None:
                 return Shown(0, shown.name, ticket - held.version + stamp.age, stamp.later)
             place, when = None if stamp.is_written else path, stamp.time_ns
         if place and (status := sights.status_of(place)):
-            when = true_times.of(status, is_change=False)
-        return shown if when is None else Shown(when, shown.name)
+            when = true_times.of(status, is_change=shown.is_change)
+        return shown if when is None else Shown(when, shown.name, is_change=shown.is_change)
 
     def _rank(self, truth: Shown, ticket: int) -> tuple[float, int]:
         if truth.back is not None:

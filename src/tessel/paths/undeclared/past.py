@@ -7,7 +7,7 @@ run ahead, so whatever it is about to change while tasks are unsettled is noted 
 import sys
 import time
 from collections import OrderedDict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import takewhile
 from os import pread
@@ -15,6 +15,7 @@ from stat import S_ISDIR
 from typing import NamedTuple
 
 from tessel.client.link import Link
+from tessel.paths import true_times
 from tessel.paths.dates import this_run
 from tessel.paths.disk import Disk
 from tessel.paths.history import History, Left, notes_in
@@ -46,6 +47,7 @@ class Held(NamedTuple):
     is_declared: bool = False  #: Whether it is an earlier task's declared output.
     mtime_ns: int | None = None  #: Of content that has been kept.
     version: int = 0  #: Of a declared output.
+    changed_ns: int | None = None  #: The change time of content that has been kept.
 
 
 class Change(NamedTuple):
@@ -80,6 +82,8 @@ class Past:
         # Files that may change unannounced: as they last were, and the line that opened them.
         self._watched: dict[str, tuple[sights.Identity | None, str]] = {}
         self.asked_for: set[str] = set()  #: Those of them that a task has used.
+        #: Takes one of them that has changed, and the ticket of the next call.
+        self.on_open_write: Callable[[str, int], None] = lambda path, ticket: None
         self._has_noted_start = False
         self.reused: set[str] = set()  #: Undeclared files that this run wrote, and then overwrote.
         #: Paths that the script must leave alone until a call, by its ticket, has settled.
@@ -139,12 +143,20 @@ class Past:
 
     def stop_watching(self, path: str, ticket: int) -> None:
         if change := self._unannounced(path, ticket):
+            if not self._table.covers(path):
+                self.on_open_write(path, ticket)
             changes = self._changes.get(path)
             if changes and changes[-1]._replace(ticket=ticket) == change:
                 changes[-1] = change
             elif self._link.settled < ticket:
                 self._add(path, change)
         self._watched.pop(path, None)
+
+    def find_open_writes(self) -> None:
+        """Tell of those since the last call."""
+        for path in self._watched.copy():
+            if self._unannounced(path, 0) and not self._table.covers(path):
+                self.on_open_write(path, self._link.next_ticket)
 
     def saw_task_write(self, path: str) -> None:
         """The change must not be taken for one that the script may have made."""
@@ -404,9 +416,9 @@ class Past:
             and sight.digest
             and sight.shape in (Shape.FILE, Shape.LINK)
         ):
-            return Held(
-                sight, None, Tree(b"".join(tree.Packed(place))), mtime_ns=status.st_mtime_ns
-            )
+            content = Tree(b"".join(tree.Packed(place)))
+            changed_ns = true_times.of(status, is_change=True)
+            return Held(sight, None, content, mtime_ns=status.st_mtime_ns, changed_ns=changed_ns)
         return Held(sight)
 
     def _add(self, path: str, change: Change) -> None:

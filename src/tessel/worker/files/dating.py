@@ -30,6 +30,7 @@ class Dated:
 
     real: tuple[bytes, ...]  #: The encoded times that it came with.
     origins: dict[float, Origin] = field(default_factory=dict)  #: By time, in seconds.
+    changes: dict[int, Origin] = field(default_factory=dict)  #: By change time, if it is another.
     ends: dict[Moment, int] = field(default_factory=dict)  #: Its first and last made-up times.
 
 
@@ -38,7 +39,7 @@ class Undated(NamedTuple):
     origin: Origin
     tree: Dated
     is_shared: bool  #: With other tasks, so that only the view can show this one a time.
-    lag: int  #: See `values.times.Times`.
+    changed: Origin  #: Of its change time.
 
 
 @cache
@@ -62,10 +63,11 @@ class Dating:
 
     def give(self, files: list[Undated]) -> bool:
         """Return False, and do nothing, if they do not fit around the times that `trees` have."""
-        made_up = self._make_up({each.origin for each in files if isinstance(each.origin, tuple)})
+        origins = (origin for each in files for origin in (each.origin, each.changed))
+        made_up = self._make_up({each for each in origins if isinstance(each, tuple)})
         if made_up is None:
             return False
-        for path, origin, tree, is_shared, lag in files:
+        for path, origin, tree, is_shared, changed in files:
             when = self._make_past(made_up[origin] if isinstance(origin, tuple) else origin)
             tree.origins[(when - when % self._resolution_ns) / 10**9] = origin
             if isinstance(origin, tuple):
@@ -75,7 +77,12 @@ class Dating:
             if not is_shared:
                 os.utime(path, ns=(when, when), follow_symlinks=False)
                 self._view.canary.saw(when, path)
-            self._view.statuses.show_changed(path, when + lag)
+            changed_ns = made_up[changed] if isinstance(changed, tuple) else changed
+            if changed != origin:
+                tree.changes[changed_ns] = changed
+                if isinstance(changed, tuple):
+                    tree.ends[changed] = self._make_past(changed_ns)
+            self._view.statuses.show_changed(path, changed_ns)
         for tree in (each for each in self.trees if len(each.ends) > 2):
             tree.ends = {end: tree.ends[end] for end in (min(tree.ends), max(tree.ends))}
         return True
@@ -93,6 +100,8 @@ class Dating:
     def meaning_of(self, when: int) -> Origin | None:
         """Return what a time stands for, if an input was given it."""
         key = (when - when % self._resolution_ns) / 10**9
+        for tree in (each for each in self.trees if when in each.changes):
+            return tree.changes[when]
         return next((tree.origins[key] for tree in self.trees if key in tree.origins), None)
 
     @property

@@ -87,7 +87,7 @@ class Given:
         self._hidden -= above
         now = time.time_ns()
         for each in self._times(layers):
-            if (path := path_of(each.name)) in contents:
+            if (path := path_of(each.name)) in contents and not each.is_change:
                 contents[path] = contents[path][0], each.time_ns
         for rank, (path, (content, when)) in enumerate(contents.items(), -len(contents)):
             if not declared.isdisjoint(with_parents(path)):
@@ -99,7 +99,9 @@ class Given:
         for each in self._times(layers):
             path = path_of(each.name)
             status = sights.status_of(self._view.root * (path in contents) + path)
-            if status and each.name:
+            if status and each.is_change:
+                self._view.statuses.changed[status.st_ino, status.st_ctime_ns] = each.time_ns
+            elif status and each.name:
                 self._view.statuses.finer[status.st_ino] = each.time_ns
         for write in (w for each in layers if each < 0 for w in self._load(each).writes):
             if write.expires and declared.isdisjoint(with_parents(write.path)):

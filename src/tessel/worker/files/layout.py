@@ -124,17 +124,22 @@ def _real_times(use: Use) -> dict[str, times.Times]:
     return {place: times.decode(text) for (_, _, place), text in pairs}
 
 
-def _origin(use: Use, name: str, real: dict[str, times.Times], order: Order) -> tuple[Origin, int]:
-    """Return it with the lag of the change time."""
+def _origin(
+    use: Use, name: str, real: dict[str, times.Times], order: Order
+) -> tuple[Origin, Origin]:
+    """Return those of the modification time and the change time."""
     stamp, place = use.catalog.stamp_of(name), name
+    version, (age, later) = order.place(use.sources[0][0]), stamp.change
+    changed = version - age, -later
     while place and place not in real:
         place = place.rpartition("/")[0]
     if (known := real.get(place)) and (known.is_on_disk or not stamp.is_written):  # noqa: SIM102
         if (when := known.by_name.get(name[len(place) :])) is not None:
-            return when, known.lags.get(name[len(place) :], 0)
+            lag = known.lags.get(name[len(place) :], 0)
+            return when, changed if stamp.changed and not known.is_on_disk else when + lag
     if stamp.time_ns is not None:
-        return stamp.time_ns, 0
-    return (order.place(use.sources[0][0]) - stamp.age, -stamp.later), 0
+        return stamp.time_ns, changed
+    return (version - stamp.age, -stamp.later), changed
 
 
 class Layout:
@@ -317,8 +322,8 @@ class Layout:
             self.dating.trees.append(dated)
             path, real = self._view.root + use.real, _real_times(use) if names else {}
             for name in names:
-                its, lag = _origin(use, name, real, self.order)
-                files.append(Undated(path + name, its, dated, use.is_linked, lag))
+                its, changed = _origin(use, name, real, self.order)
+                files.append(Undated(path + name, its, dated, use.is_linked, changed))
         return self.dating.give(files)
 
     def _fill(self, use: Use, path: str) -> None:
@@ -428,6 +433,6 @@ class Layout:
             catalog.usual = tree.Stamp(0)
         for name in source.names_within(part) if place or source.stamps else ():
             stamp, inner = source.stamps.get(name, FRESH), place + name[len(part) :]
-            catalog.given[inner] = stamp._replace(age=stamp.age + age * stamp.is_written)
+            catalog.given[inner] = stamp.aged(age)
             if stamp.owner:
                 tree.set_owner(self._view.root + use.real + inner, stamp.owner)

@@ -77,8 +77,8 @@ class Order:
                     times[at][name] = NOW
                 elif origin:
                     times[at][name] = None, output.version - origin[0], -origin[1]
-                else:
-                    new.append((when, at, name))
+                if name in output.files:
+                    new.append((changed_ns if name in times[at] else when, at, name))
         if len(new) > 1:  # Those of one tick of the clock go by which was opened first.
             opened = self._view.statuses.opening
             new.sort(key=lambda row: (row[0], opened(outputs[row[1]].path + row[2]), row))
@@ -87,7 +87,9 @@ class Order:
         lasts = {at: index for index, at in enumerate(places)}
         for index, (_, at, name) in enumerate(new):
             age = outputs[at].version - outputs[0].version if is_mixed else 0
-            times[at][name] = None, age, (len(new) - 1 if is_mixed else lasts[at]) - index
+            later = (len(new) - 1 if is_mixed else lasts[at]) - index
+            kept = times[at].get(name)
+            times[at][name] = (*kept[:3], kept[1] - age, later) if kept else (None, age, later)
         return times
 
     def _back(self, version: int) -> int:

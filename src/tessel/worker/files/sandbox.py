@@ -4,6 +4,7 @@ import errno
 import marshal
 import os
 from collections.abc import Iterable
+from itertools import islice
 from pathlib import Path
 from stat import S_ISREG
 
@@ -32,7 +33,9 @@ from tessel.worker.files.table import (
     DECLARED,
     DIVERTED,
     FULL,
+    HAS_CONNECTED,
     HAS_DATES,
+    HAS_LISTENED,
     HAS_OWNERS,
     HAS_REMOVED,
     HAS_UNTRACED,
@@ -204,6 +207,7 @@ class Sandbox:
         self._layout, self._is_tidy, self._old_reads = None, True, []
         self.view.clear()
         self.view.statuses.shown.clear()
+        self.view.statuses.changed.clear()
         if self._open_files.logs:
             self._open_files.forget_closed()
             self._table.state[0] = 1  # So that the next call leaves too.
@@ -273,7 +277,11 @@ class Sandbox:
         statuses.sources, statuses.kept = passing | asked, set()
         declared = layout.uses if layout else []
         self.undeclared.add_reads(self._remarks.on_folders(declared, entries))
-        if entries and len(statuses.shown) > 1:
+        if state & (HAS_CONNECTED | HAS_LISTENED) == HAS_CONNECTED:  # MPI talks only to itself.
+            inputs = (use.real for use in declared if use.mode & tree.READ)
+            unlike = (path for path in inputs if untraced.is_unlike_disk(path, self.view.root))
+            self._notes += (("server", path) for path in islice(unlike, 1))
+        if entries and statuses.shown:
             self._note_times(call, entries)
         twins = []
         if state & NOTED and self._table.paths_with(inodes.LINKED):
@@ -326,15 +334,17 @@ class Sandbox:
         shown, times = self.view.statuses.shown.copy(), []
         for path, (flags, found) in entries.items():
             is_read = found and S_ISREG(found.mode) and not flags & (DECLARED | WRITTEN)
-            if is_read and found and found.inode in shown and not is_untracked(path):
-                times += [Shown(shown.pop(found.inode), name_of(path))] * path.startswith("/")
+            for key in ((found.inode, False), (found.inode, True)) if found and is_read else ():
+                if key in shown and not is_untracked(path):
+                    one = Shown(shown.pop(key), name_of(path), is_change=key[1])
+                    times += [one] * path.startswith("/")
         for when in set(shown.values()) if times else ():
             origin = self._layout.dating.meaning_of(when) if self._layout else None
             if isinstance(origin, tuple):
                 times.append(Shown(when, b"", call.ticket - origin[0], -origin[1]))
             elif origin is not None:
                 times.append(Shown(when))
-        if len(times) > 1:
+        if len(times) > 1 or any(each.is_change for each in times):
             self.undeclared.add_reads([Read(b"", FOLDER, times=times)])
 
     def _finish_writing(self) -> None:

@@ -16,8 +16,8 @@ from tessel.trees.tree import FRESH, Item, Stamp, Stamps
 
 _TICK_NS = 3 * 10**9  # More than the coarsest file system's.
 
-#: A stamp's `time_ns`, `age` and `later`.
-When = tuple[int | None, int, int]
+#: A stamp's `time_ns`, `age` and `later`, and then the two numbers of any `changed`.
+When = tuple[int | None, int, int] | tuple[int | None, int, int, int, int]
 NOW: When = None, 0, 0
 
 
@@ -47,12 +47,13 @@ class Stamper:
             if stamp.time_ns is not None and S_ISDIR(items[name][1])
         }
         self._fresh = list(self.by_name)
+        self._altered: set[str] = set()  # The call has changed only their modes or owners.
         self._age = 0  # To be added to each of those in `by_name`.
 
     def of(self, name: str) -> Stamp:
         if (stamp := self.by_name.get(name)) is None:
             return Stamp(1, self._folder_times.get(name))
-        return stamp._replace(age=stamp.age + self._age) if stamp.is_written else stamp
+        return stamp.aged(self._age)
 
     def stamps(self) -> Stamps:
         stamps = {name: self.of(name) for name in (*self.by_name, *self._folder_times)}
@@ -63,7 +64,8 @@ class Stamper:
     def take_owners(self, path: str, usual: os.stat_result) -> None:
         """After `take`, if the call has changed any. New files get those of `usual`."""
         pairs = ((name, given_owner(status, usual)) for name, status in tree.walk(path))
-        self._owners = {name: owner for name, owner in pairs if owner}
+        old, self._owners = self._owners, {name: owner for name, owner in pairs if owner}
+        self._altered.update(name for name, _ in old.items() ^ self._owners.items())
 
     def take(self, items: dict[str, Item], changes: Changes, replaced: set[str]) -> list[str]:
         """Enter a call. Return the files that it has written, which `date` must then get."""
@@ -78,6 +80,7 @@ class Stamper:
                     self._folder_times.pop(folder, None)
             if new and S_ISREG(new[1]):
                 if name in stamps and name not in replaced and old and old[3] == new[3]:
+                    self._altered.update([name] * (old[1] != new[1]))
                     continue
                 written.append(name)
             stamps.pop(name, None)
@@ -92,10 +95,17 @@ class Stamper:
     def date(self, distance: int, times: dict[str, When]) -> None:
         """The new version is `distance` after the old one. `times` may have folders too."""
         self._age += distance
-        for name, (time_ns, age, later) in times.items():
+        for name in self._altered & self.by_name.keys():
+            old = self.by_name[name]
+            self.by_name[name] = old._replace(changed=(old.age + self._age, 0))
+        self._altered.clear()
+        for name, when in times.items():
+            (time_ns, age, later), changed = when[:3], when[3:] if len(when) > 3 else None
             if stamp := self.by_name.get(name):
                 age -= self._age
-                self.by_name[name] = stamp._replace(time_ns=time_ns, age=age, later=later)
+                self.by_name[name] = stamp._replace(
+                    time_ns=time_ns, age=age, later=later, changed=changed
+                )
             elif time_ns is None:
                 self._folder_times.pop(name, None)
             else:

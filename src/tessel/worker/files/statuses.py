@@ -9,7 +9,7 @@ import enum
 import os
 import sys
 from collections.abc import Callable, Container, Iterable
-from stat import ST_INO, ST_MTIME
+from stat import ST_CTIME, ST_INO, ST_MTIME
 from typing import Any
 
 from tessel.intercept.preload import LIBRARY
@@ -40,7 +40,10 @@ class Statuses:
         #: Returns the inode and the change time of each file that the call was given.
         self.inputs: Callable[[], Container[tuple[int, int]]] = set
         self.finer: dict[int, int] = {}  #: By inode: inputs' times that the disk cannot hold.
-        self.shown: dict[int, int] = {}  #: By inode: the times that the call is sure to have read.
+        #: The times that the call is sure to have read, by inode and whether it is a change time.
+        self.shown: dict[tuple[int, bool], int] = {}
+        #: The true change times of undeclared files, by inode and the disk's.
+        self.changed: dict[tuple[int, int], int] = {}
         self.sources: set[int] = set()  #: Real times that the call may have copied.
         self.kept: set[int] = set()  #: The real times that its outputs have.
 
@@ -82,13 +85,10 @@ class Statuses:
 
         def getter(field: str) -> Callable[[Any], Any]:
             def get(status: Any) -> Any:
-                if not self._hear(status) or _modified_ns(status) is None:  # It was made by hand.
+                is_change, is_made_by_hand = "ctime" in field, _modified_ns(status) is None
+                if not self._hear(status, is_change) or is_made_by_hand:
                     return real[field](status)
-                # An input's own change time only says when it was laid out.
-                key = status.st_ino, real["st_ctime_ns"](status)
-                if "ctime" in field and key not in self.inputs():
-                    return real[field](status)
-                seconds, rest = divmod(when := self._finest(status), 10**9)
+                seconds, rest = divmod(when := self._finest(status, is_change), 10**9)
                 return when if field.endswith("_ns") else seconds + rest * 1e-9
 
             return get
@@ -100,13 +100,19 @@ class Statuses:
 
         def get_item(status: Any, key: Any) -> Any:
             if type(key) is not int or not 0 <= key < ST_MTIME:
-                self._hear(status)
+                is_change = key in (ST_CTIME, -1)
+                if self._hear(status, is_change) and is_change and _changed_ns(status):
+                    return self._finest(status, is_change) // 10**9
             return tuple.__getitem__(status, key)
 
         cls.__getitem__ = get_item
         self._library.tessel_view_trust(ctypes.pythonapi.Py_IsInitialized)
 
-    def _finest(self, status: Any) -> int:
+    def _finest(self, status: Any, is_change: bool) -> int:
+        changed: int = _changed_ns(status) or 0
+        # An input's own change time only says when it was laid out.
+        if is_change and (key := (status.st_ino, changed)) not in self.inputs():
+            return self.changed.get(key, changed)
         when = self.finer.get(status.st_ino, 0)
         found: int = _modified_ns(status) or 0
         return when if found == when - when % 10**9 else found
@@ -118,7 +124,7 @@ class Statuses:
 
         return call
 
-    def _hear(self, status: Any) -> bool:
+    def _hear(self, status: Any, is_change: bool = False) -> bool:
         """Return whether it is the task that asks."""
         caller = sys._getframe(1).f_back
         module = str(caller.f_globals.get("__name__")) if caller else ""
@@ -126,5 +132,5 @@ class Statuses:
             is_copy = module == "shutil"  # That shows only if it is `kept`.
             self._ask(tuple.__getitem__(status, ST_INO), Asking.MAYBE if is_copy else Asking.SURE)
             if not is_copy:
-                self.shown.setdefault(status.st_ino, self._finest(status))
+                self.shown.setdefault((status.st_ino, is_change), self._finest(status, is_change))
         return not module.startswith(_TOOLING)

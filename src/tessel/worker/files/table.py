@@ -28,6 +28,7 @@ BY_HELPER, BY_CALL = "TW"  #: See `tell_writers`.
 NOTED, FULL = 2, 4
 OUT_OF_TURN, TOOK_TURN, DIVERTED = 8, 16, 16384  #: See `locks.c`.
 HAS_UNTRACED = 32768  #: See `untraced.c`.
+HAS_CONNECTED, HAS_LISTENED = 1 << 29, 1 << 30
 ONLY_READ = 1 << 4  #: A flag of a declared path, for the same.
 LOST_PROGRAM, SENT_SIGNAL = 128, 256  #: See `children.c`.
 HAS_REMOVED, HAS_OWNERS, HAS_DATES = 512, 1024, 2048  #: The first, only of declared paths.

@@ -8,7 +8,7 @@ import os
 from contextlib import suppress
 from stat import S_ISLNK
 
-from tessel.trees.sights import FOLDER
+from tessel.trees.sights import FOLDER, status_of
 from tessel.values.uses import Read, name_of
 from tessel.worker.files.layout import FileFault
 from tessel.worker.files.table import Found, Table
@@ -43,6 +43,12 @@ def unseen_reads(table: Table, root: str) -> list[Read]:
             if not (entry.found and _is_on_disk(path, root + path, entry.found)):
                 reads.append(Read(name_of(path) or b"." if path else b"", FOLDER, program=program))
     return reads
+
+
+def is_unlike_disk(path: str, root: str) -> bool:
+    """Whether an input is pending, or the disk has another version. Call it as `find_fault`."""
+    own, disk = status_of(root + path), status_of(path)
+    return bool(own and not (disk and disk.st_mtime_ns == own.st_mtime_ns))
 
 
 def _is_made(private: str) -> bool:
