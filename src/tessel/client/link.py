@@ -38,7 +38,7 @@ from tessel.protocol.peeks import Find, Layer, Layers
 from tessel.protocol.script import INPUT_BYTES, Region, Report, Summary
 from tessel.protocol.sizes import format_size
 from tessel.protocol.wording import as_text
-from tessel.protocol.work import HAS_THREADS, Define, Kind, Part, Setup
+from tessel.protocol.work import HAS_THREADS, Define, Kind, Part, Setup, Trial
 from tessel.store import recipes
 from tessel.store.parts import Buffer, make_part, read_private
 from tessel.system.conditions import Condition
@@ -151,6 +151,7 @@ class Link(Batch):
         self.small: dict[int, None] = {}  #: The same, for those that were too small for that.
         self._pieces: dict[int, list[bytes]] = {}
         self._notes: dict[str, list[bytes]] = {}
+        self._tried = wire.Tried(-1, b"")  # The latest.
         self._answered: set[int] = set()
         self._changed = Condition()
         self._sending = threading.RLock()
@@ -282,6 +283,11 @@ class Link(Batch):
         """Once this returns, no report from before it is still to come."""
         message.request = next(self._requests)
         self._ask(message, message.request)
+
+    def try_call(self, ticket: int, trial: Trial, unless: Callable[[], bool]) -> bytes:
+        self._send(wire.Try(request := next(self._requests), ticket, trial))
+        self._wait(lambda: self._tried.request == request or unless())
+        return self._tried.sample if self._tried.request == request else b""
 
     def stop(self, reason: str) -> None:
         """Have every wait raise JobStopped."""
@@ -485,6 +491,8 @@ class Link(Batch):
                 self._values.get(request, [])[first : first + len(values)] = values
             case wire.Piece(ticket, data):
                 self._pieces.setdefault(ticket, []).append(data)
+            case wire.Tried(request):
+                self._tried = message if request > self._tried.request else self._tried
             case wire.Answer(request):
                 self._answered.add(request)
             case Staged(version):

@@ -25,11 +25,13 @@ from tessel.core.ready import ReadyQueue
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE, READY, SENT
 from tessel.core.timings import Timings
+from tessel.core.trials import Trials
 from tessel.core.undeclared.forwarding import Forwarding
 from tessel.core.underway import Underway
 from tessel.core.units import Plan, Planner
 from tessel.core.writers import Writers
 from tessel.protocol.nodes import Cancel, Cause, Crew, Ran, Returned, Run, Split
+from tessel.protocol.script import Tried, Try
 from tessel.protocol.work import LARGE_BYTES, Define, Outcome
 
 #: A worker's death costs its task no retry. But a task that is `FELLED` this often has failed.
@@ -38,6 +40,7 @@ MAX_KILLS = 8
 MAX_FUTILE_KILLS = 32
 _SECOND_OPINIONS = 2  # Further attempts, after failures that may have been the node's doing.
 _CHEAP_TO_MOVE_BYTES, _MANY_INPUTS = 256 * 1024, 8
+_BRIEF_SECONDS = 0.1  # Such a trial need not wait for a slot.
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -66,6 +69,7 @@ class Dispatcher:
         self._crews = Crews(graph, self.estimates, self._planner, self.placement, self.units)
         alone = self._planner.alone
         self.homes = Homes(graph, copies, writers, self.estimates, underway, alone, outbox)
+        self._trials = Trials(graph, self.placement, outbox)
         self._next_number = 1
         self._failures: Counter[int] = Counter()
         self._kills: Counter[int] = Counter()
@@ -138,6 +142,28 @@ class Dispatcher:
         self._planner.locate(plan)
         return self._book(plan, host, now)
 
+    def try_call(self, request: Try, now: float) -> None:
+        graph, task = self._graph, self._graph.versions.producer[request.ticket]
+        kind, floor = graph.tasks.kind[task], graph.tasks.floor[task]
+        host, plan = self._trials.host_for(task, request.trial), self.describe([task])
+        plan.body.trial, plan.body.unstored = request.trial, []
+        if host and self._locate(plan) and self._writers.prepare(host, now):
+            self._define({kind}, host)
+            wants = [self._copies.want(extent, host, is_hot=False) for extent in plan.fetched]
+            run = Run(self._next_number, kind, wants, _encode(plan.body), True, trial=request.trial)
+            run.is_beside = self.estimates.seconds[kind] < _BRIEF_SECONDS
+            self._next_number += 1
+            self._trials.on_sent(run.unit, request, host, kind)
+            self._outbox.send(host, run)
+        else:
+            self._outbox.tell(Tried(request.request, b""))
+        graph.tasks.floor[task] = floor
+
+    def _define(self, kinds: set[int], host: Host) -> None:
+        for number in kinds - host.kinds:
+            host.kinds.add(number)
+            self._outbox.send(host, Define(number, self._graph.kinds[number]))
+
     def on_split(self, host: Host, message: Split) -> None:
         bundle = self.units.get(message.bundle)
         if bundle is None:
@@ -155,7 +181,10 @@ class Dispatcher:
     def on_ran(self, host: Host, message: Ran) -> None:
         self._writers.wrote(host, message.extents)
         outcome, unit = message.outcome, self.units.get(message.unit)
-        if unit is None:  # It was cancelled, but its outputs are in the pack all the same.
+        if outcome.is_kept:
+            self._trials.kept_on = host
+        if unit is None:  # A trial, or it was cancelled. Its outputs are in the pack all the same.
+            self._trials.end(message.unit, outcome.sample)
             self._commits.ran(Unit([], stage=Stage.SQUASHED), message)
             return
         unrun = unit.tasks[outcome.count + outcome.continuing :]
@@ -191,6 +220,7 @@ class Dispatcher:
     def on_returned(self, host: Host, message: Returned, now: float) -> None:
         unit = self.units.get(message.unit)
         if unit is None:
+            self._trials.end(message.unit)
             return
         self._underway.remove(unit)
         first = unit.tasks[0]
@@ -224,6 +254,7 @@ class Dispatcher:
 
     def abandon(self, host: Host) -> None:
         """Run elsewhere whatever the host has."""
+        self._trials.abandon(host)
         for unit in [unit for unit in self.units.values() if unit.host is host]:
             self._commits.lose(unit)
 
@@ -350,9 +381,7 @@ class Dispatcher:
             self._measured.add(kind)
             if shortfall := describe_shortfall(graph.kinds[kind], host):
                 self._outbox.notify(f"{graph.describe(first)} {shortfall}, so it gets a whole node")
-        for number in set(gather(graph.tasks.kind, plan.tasks)) - host.kinds:
-            host.kinds.add(number)
-            self._outbox.send(host, Define(number, graph.kinds[number]))
+        self._define(set(gather(graph.tasks.kind, plan.tasks)), host)
         unit = Unit(plan.tasks, self._next_number, host, weight(graph.kinds[kind], host))
         if plan.pieces:
             unit.pieces, unit.cores = len(plan.pieces), unit.cores * len(plan.pieces)
@@ -385,10 +414,12 @@ class Dispatcher:
         ]
         kind = self._graph.tasks.kind[plan.tasks[0]]
         urgent = urgent or self.ready.awaited in plan.tasks
+        plan.body.has_kept = self._trials.kept_on is not None
         seconds, body = plan.seconds if self.estimates.samples[kind] else 0, _encode(plan.body)
         run = Run(unit.number, kind, wants, body, urgent, crew, plan.pieces, seconds)
         run.fingerprints = array("Q", gather(self._graph.tasks.fingerprint, plan.tasks)).tobytes()
         run.floor, run.is_beside = self._graph.tasks.floor[plan.tasks[0]], is_beside
+        run.wants_new_worker = self._trials.wants_new_worker(kind) and not (crew or plan.pieces)
         self._outbox.send(unit.host, run)
 
     def _park(self, plan: Plan, now: float) -> None:

@@ -185,6 +185,8 @@ class Master:
                 | script.Untrack()
             ):
                 self._retiring.on_script(message)
+            case script.Try():
+                self.dispatcher.try_call(message, self.now)
             case script.Measure(request):
                 self._measures.append(request)
             case script.Release(request):

@@ -325,11 +325,12 @@ int getsockname(int socket, __SOCKADDR_ARG address, socklen_t *size) {
 }
 int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     if (is_viewing() && address.__sockaddr__ && address.__sockaddr__->sa_family != AF_UNIX)
-        note_outing();
+        note_outing(false);
     if (is_viewing() && address.__sockaddr__ && size > sizeof(sa_family_t) &&
         !names_accounts(strndupa(address.__sockaddr_un__->sun_path, size - sizeof(sa_family_t)))) {
         end_if_confined();
         add_state(HAS_CONNECTED);
+        note_outing(true);
     }
     return OBSERVED(at_address(NEXT(connect), socket, address.__sockaddr__, size), connect, socket,
                     address.__sockaddr__, size);

@@ -94,7 +94,7 @@ void note_untracked(const Place *place) {
 int check_untracked_change(const Place *place, unsigned state) {
     if (!is_untracked(place))
         return 0;
-    note_outing();
+    note_outing(false);
     if (add_state(0) & HAS_LOCK)
         return need_turn_to_change();
     if (state & HAS_UNTRACKED_OPEN)

@@ -43,7 +43,7 @@ typedef struct {
     uint32_t helpers;    /* If not 0, the I/O priority that marks helpers and all that they start. */
     uint32_t denials;    /* See `locks.c`. */
     uint32_t home;       /* The worker's; see `home`. */
-    uint32_t outings;    /* Whether the unit has connected, or changed an untracked path. */
+    uint32_t outings;    /* See `note_outing`. */
     dev_t device;        /* Of the private tree. */
     uint32_t root_length;
     char root[ROOT_MAX];
@@ -443,9 +443,16 @@ void end_if_confined(void) {
     }
 }
 
-void note_outing(void) { table->outings = 1; }
+enum { IN_UNIT = 1, EVER = 2 };
 
-unsigned tessel_view_take_outings(void) { return __atomic_exchange_n(&table->outings, 0, __ATOMIC_ACQ_REL); }
+/* A call has connected, or changed an untracked path. A local socket counts only against trials. */
+void note_outing(bool is_local) { SET(table->outings, is_local ? EVER : EVER | IN_UNIT); }
+
+unsigned tessel_view_take_outings(void) {
+    return __atomic_fetch_and(&table->outings, EVER, __ATOMIC_ACQ_REL) & IN_UNIT;
+}
+
+unsigned tessel_view_has_gone_outside(void) { return table->outings; }
 
 unsigned tessel_view_opens(void) { return table ? table->opens : 0; }
 

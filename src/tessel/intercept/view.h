@@ -240,7 +240,7 @@ int check_lock_file(const Place *place);
 int check_lock(int descriptor, bool waits);
 int check_untracked_change(const Place *place, unsigned state);
 int check_untracked_open(const Place *place, int flags);
-void note_outing(void);
+void note_outing(bool is_local);
 void end_if_confined(void);
 void note_untracked(const Place *place);
 

@@ -190,7 +190,8 @@ class Session:
         orphans, self._has_ended = self._orphans, True
         for unit, booking in list(self._bookings.items()):
             # A lane is nothing without the others.
-            if booking.started and not (booking.run.crew or booking.run.is_beside):
+            run = booking.run
+            if booking.started and not (run.crew or run.is_beside or run.trial):
                 orphans.take_running(self._attempts[unit], self._workers, unit, booking)
             else:
                 self._end_unit(unit)
@@ -237,6 +238,7 @@ class Session:
     def _start(self, booking: Booking) -> None:
         run, locate = booking.run, self.data.transfers.locate
         work = Work.of(run.body, (locate(want.extent) for want in run.inputs))
+        work.trial, work.wants_new_worker = run.trial, run.wants_new_worker
         self._workers.start(run.unit, self._kinds[run.kind], work)
         if run.crew:
             self.feeds.started(run.unit)
@@ -270,7 +272,7 @@ class Session:
 
     def _give_back(self, cores: int, widest: int) -> None:
         waiting = [b for b in self._bookings.values() if not b.started and b.cores <= widest]
-        for booking in reversed([b for b in waiting if not b.run.is_beside]):
+        for booking in reversed([b for b in waiting if not (b.run.is_beside or b.run.trial)]):
             if cores <= 0:
                 break
             cores -= booking.cores

@@ -31,7 +31,7 @@ from tessel.protocol import template
 from tessel.protocol.files import Late, LateWrite
 from tessel.protocol.framing import Message
 from tessel.protocol.nodes import Cause, Returned, Unfit
-from tessel.protocol.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Work
+from tessel.protocol.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Trial, Work
 from tessel.store.parts import remove_files
 from tessel.system import gauge
 from tessel.system.removal import discard_folder
@@ -42,6 +42,7 @@ _MEMORY_POLL_SECONDS, _MEMORY_POLL_SHARE = 0.1, 0.1  # The most of the node's ti
 _WARM_SECONDS = 0.1  # By then, a job has given up its claims on the nodes that it won't use.
 _File = socket.socket | BinaryIO
 _News = Feed | Spent | LateWrite | Finished | Corrupt | Full
+_FEW_IDLE = 4  # With more, a new worker takes the place of one.
 _SIGNAL_NAMES = {number.value: number.name for number in signal.Signals}
 
 
@@ -110,6 +111,7 @@ class WorkerPool:
         self._numbers = itertools.count()
         self._workers: dict[int, _Worker] = {}
         self._idle: list[_Worker] = []
+        self._kept: _Worker | None = None  # Between its trials.
         self._by_unit: dict[int, _Worker] = {}
         self._control: socket.socket | None = None
         self._pipes: list[StderrPipe] = []  # One for each template that there has been.
@@ -124,7 +126,7 @@ class WorkerPool:
 
     def start(self, unit: int, kind: Kind, work: Work) -> None:
         try:
-            worker = self._idle.pop() if self._idle else self._fork()
+            worker = self._choose(work)
         except OSError as error:
             worker = self._by_unit[unit] = _Worker(-1, unit=unit)
             self._loop.call_soon(self._lose, worker, Cause.FULL, f"cannot start a worker: {error}")
@@ -155,7 +157,7 @@ class WorkerPool:
             pipe.skip_unshown()
 
     def end_idle(self) -> None:
-        for worker in list(self._idle):
+        for worker in filter(None, [*self._idle, self._kept]):
             self._end(worker)
 
     def close(self) -> None:
@@ -167,6 +169,16 @@ class WorkerPool:
         self._close_control()
         for pipe in self._pipes:
             pipe.abandon()
+
+    def _choose(self, work: Work) -> _Worker:
+        if work.trial is Trial.AFTER_OTHERS and self._kept:
+            kept, self._kept = self._kept, None
+            return kept
+        if self._idle and not (work.trial or work.wants_new_worker):
+            return self._idle.pop()
+        if len(self._idle) > _FEW_IDLE and not work.trial:
+            self._end(self._idle[0])
+        return self._fork()
 
     def _warm(self) -> None:
         """Load the job's imports, which can take seconds, before its work spreads to this node."""
@@ -306,6 +318,10 @@ class WorkerPool:
             self._idle.append(worker)
             if worker.is_spent:
                 self._end(worker)
+            elif isinstance(news, Finished) and news.outcome.is_kept:
+                if self._kept:
+                    self._end(self._kept)
+                self._kept = self._idle.pop()
         self._session.on_worker(unit, news)
 
     def _enforce_limits(self, worker: _Worker, helpers: int = 0) -> None:
@@ -380,6 +396,8 @@ class WorkerPool:
     def _forget(self, worker: _Worker) -> None:
         self._vacate(worker)
         self._workers.pop(worker.number, None)
+        if worker is self._kept:
+            self._kept = None
         if worker in self._idle:
             self._idle.remove(worker)
         if worker.connection:

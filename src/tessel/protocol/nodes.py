@@ -8,7 +8,7 @@ from tessel.protocol.files import LateWrite, Loan
 from tessel.protocol.framing import Address, Message, Record
 from tessel.protocol.offers import Adopt, Decline, Lapsed, Offer
 from tessel.protocol.peeks import Find, Layer, Tail
-from tessel.protocol.work import Define, Outcome, Setup
+from tessel.protocol.work import Define, Outcome, Setup, Trial
 
 
 class Extent(msgspec.Struct, array_like=True, gc=False, frozen=True):
@@ -126,6 +126,8 @@ class Run(Message):
     fingerprints: bytes = b""
     floor: int = 0
     is_beside: bool = False  #: It is short and others hang on it, so it need not wait for a slot.
+    trial: Trial = Trial.NONE
+    wants_new_worker: bool = False
 
 
 class Cancel(Message):

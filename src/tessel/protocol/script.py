@@ -9,7 +9,7 @@ from tessel.protocol.framing import Message, Record
 from tessel.protocol.insight import Observe, Snapshot
 from tessel.protocol.job_names import Wanted
 from tessel.protocol.peeks import Find, Layers
-from tessel.protocol.work import Define, Part, Setup
+from tessel.protocol.work import Define, Part, Setup, Trial
 
 #: What an unfinished task, each of its inputs and each of its versions take of the window.
 TASK_BYTES, INPUT_BYTES, VERSION_BYTES = 64, 12, 44
@@ -168,6 +168,14 @@ class Suspect(Message):
     site: int
 
 
+class Try(Message):
+    """Run the call whose turn it is to retire once more, and keep nothing of that."""
+
+    request: int
+    ticket: int
+    trial: Trial
+
+
 class Untrack(Message):
     """Tasks may use this path, and all below it, in place and unwatched."""
 
@@ -187,6 +195,7 @@ ToMaster = (
     | Redo
     | Distrust
     | Suspect
+    | Try
     | Untrack
     | Start
     | Define
@@ -260,6 +269,11 @@ class Piece(Message):
     data: bytes
 
 
+class Tried(Message):
+    request: int
+    sample: bytes  #: See `values.residue`. It is empty if the run could not be made, or was lost.
+
+
 class Answer(Message):
     """Ends a request."""
 
@@ -305,6 +319,7 @@ ToScript = (
     | Piece
     | NotePiece
     | Answer
+    | Tried
     | Progress
     | Cramped
     | Notice

@@ -8,6 +8,7 @@ negative numbers.
 
 import re
 from collections.abc import Iterable
+from enum import IntEnum
 
 import msgspec
 
@@ -95,6 +96,15 @@ class Lane(Record):
     passing: list[int]  #: Those of them that nothing outside the crew can ever read.
 
 
+class Trial(IntEnum):
+    """How a call runs once more, for digests of its outputs; see `script.residue.private`."""
+
+    NONE = 0
+    AFTER_OTHERS = 1  #: On the job's kept worker.
+    CLEAN = 2  #: On a new one.
+    SKEWED = 3  #: Likewise, with clocks that jump.
+
+
 class Body(Record):
     """A unit: calls for one worker, in program order. Later ones may read earlier ones' outputs."""
 
@@ -122,6 +132,8 @@ class Body(Record):
     starts: dict[int, int] = msgspec.field(default_factory=dict)
     #: For each of `remade`: what its outcome had, or nothing.
     orders: dict[int, bytes] = msgspec.field(default_factory=dict)
+    trial: Trial = Trial.NONE
+    has_kept: bool = False  #: Whether the job has a kept worker.
 
     def reports(self, stored: list["Stored"]) -> list[int]:
         tickets = {call.ticket for call in self.calls}
@@ -160,6 +172,8 @@ class Work(Message):
     body: bytes
     places: list[tuple[int, int]]  #: Of its extents: a file's index, and an offset in that.
     files: list[str] = msgspec.field(default_factory=list)
+    trial: Trial = Trial.NONE
+    wants_new_worker: bool = False
 
     @classmethod
     def of(cls, body: bytes, extents: Iterable[tuple[str, int]]) -> "Work":
@@ -235,6 +249,8 @@ class Outcome(Record):
     timed: dict[int, bool] = msgspec.field(default_factory=dict)
     #: By ticket: when calls wrote their files; see `worker.files.order`.
     orders: dict[int, bytes] = msgspec.field(default_factory=dict)
+    is_kept: bool = False  #: Its worker is to run nothing but `Trial.AFTER_OTHERS`.
+    sample: bytes = b""  #: A trial's; see `values.residue`.
 
 
 class Finished(Message):

@@ -51,6 +51,7 @@ class _Others:
         copied = {id(each) for each, _ in self._copies}
         rest = (each for each in objects[:_MOST_OTHERS] if id(each) not in copied)
         self._iterators = [(each, _position(each)) for each in rest if isinstance(each, Iterator)]
+        self.are_opaque = bool(self._signs)
         self.are_watched = bool(self._iterators or self._copies or self._outlines or self._signs)
 
     def show_lost_change(self) -> bool:
@@ -104,6 +105,7 @@ class Entry:
         self.parts, others = parts(self.result)
         self._others = _Others(others)
         self.can_change = bool(self.parts or self._others.are_watched)
+        self.is_opaque = self._others.are_opaque  #: Whether it may change with no sign of that.
         self._first = self._marks = _marks(self.parts)
         is_small = len(self.parts) <= _MOST_COPIES
         self._copies = [_copy(part) if is_small else None for part in self.parts]

@@ -19,6 +19,8 @@ NOWHERE = ""
 OBJECT, SERIAL = re.compile(r"<object (\d+)>"), re.compile(r"<#([\d.]+)>")
 #: An object of an input is numbered by a multiple of this, plus its own number in that input.
 INPUT_STEP = 2**32
+#: A function needs two calls tried for private state, and more if the kept worker is lost.
+MOST_TRIED_CALLS = 4
 
 
 class Variable(NamedTuple):
@@ -142,6 +144,17 @@ class Made(msgspec.Struct, array_like=True):
         return (self.digest, self.names) == (other.digest, other.names)
 
 
+class Sample(msgspec.Struct, array_like=True):
+    """One run of a call that can reach private state; see `script.residue.private`."""
+
+    holders: list[str]
+    outputs: dict[str, int]  #: Digests.
+    first: int  #: The ticket of the first such call in its process, or 0 if it is that itself.
+    seconds: float
+    is_kept: bool = False  #: Whether its process is now the job's kept worker.
+    is_random: bool = False  #: Whether it was seen to draw without a seed.
+
+
 class Left(msgspec.Struct, array_like=True):
     code: int  #: The digest of its task's.
     holders: list[str]  #: Those that it used.
@@ -159,10 +172,12 @@ class Left(msgspec.Struct, array_like=True):
     opened: dict[Variable, bool] = {}
     #: Those that it has emptied, with any new value. A written object's are now in its output.
     emptied: dict[Variable, Made | None] = {}
+    sample: Sample | None = None
 
 
 encode = msgspec.msgpack.Encoder().encode
 decode_start = msgspec.msgpack.Decoder(Start).decode
+decode_sample = msgspec.msgpack.Decoder(Sample).decode
 decode_left = msgspec.msgpack.Decoder(Left).decode
 
 

@@ -105,7 +105,7 @@ class Executor:
         self._arguments: Arguments | None = None
         self._guest = Guest(self._view.enter_directory, self._discard)
         self._residue = Residue(self._guest.carried, self._view)
-        self._variables = self._residue.variables
+        self._variables, self.private = self._residue.variables, self._residue.private
         self._guest.on_state = self._variables.enter
         self._stragglers = Stragglers(self._view, self._sandbox.is_declared_output)
 
@@ -126,19 +126,29 @@ class Executor:
         may_start: Callable[[int], bool],
     ) -> tuple[list[float], bool]:
         """Run calls in order. Return each started one's seconds, and whether the last failed."""
+        self.private.begin(body)
+        if body.trial:
+            with self.private.trying():
+                self._run_in_vain(body, inputs, outputs)
+            self._guest.carried.is_spent |= not self.private.is_kept
+            return [], False
         is_repeated, is_trial = bool(body.starts) and self._residue.is_repeated(body, inputs), False
         if body.given:
             with self._view.table:
                 is_trial = orders_for(body.calls[0], body, inputs).is_trial
         if is_repeated or is_trial:
-            self._guest.carried.keeps, spare = is_repeated, outputs.spare()
-            try:
-                self._run(replace(body, calls=body.calls[:1]), inputs, spare, lambda _: True)
-            finally:
-                spare.abandon()
+            self._guest.carried.keeps = is_repeated
+            self._run_in_vain(body, inputs, outputs)
             if is_trial and self.is_spent:
                 READ_ONCE.spoil()
         return self._run(body, inputs, outputs, may_start)
+
+    def _run_in_vain(self, body: Body, inputs: Inputs, outputs: Outputs) -> None:
+        spare = outputs.spare()
+        try:
+            self._run(replace(body, calls=body.calls[:1]), inputs, spare, lambda _: True)
+        finally:
+            spare.abandon()
 
     def _run(
         self, body: Body, inputs: Inputs, outputs: Outputs, may_start: Callable[[int], bool]
@@ -155,11 +165,11 @@ class Executor:
         failed, passable = False, None
         try:
             for index, call in enumerate(calls):
-                is_spent = index and self.is_spent
+                is_spent = index and (self.is_spent or self.private.is_kept)
                 if failed or is_spent or self._sandbox.must_stop or not may_start(index):
                     break
                 self._residue.entries.ticket = call.ticket
-                if body.starts or body.remade:
+                if body.starts or body.remade or body.trial:
                     self._residue.begin(call, body, inputs)
                 try:
                     failed = self._run_call(call)
@@ -325,7 +335,8 @@ class Executor:
         if self._undeclared.retained.has_any:
             self._undeclared.retained.look_again(program.caches)
         if program.caches and program.dynamic:
-            program.clear_stale_caches(codec.dumps((parts[_BOUND], parts[_BLOCKS], call.inputs)))
+            values = codec.dumps((parts[_BOUND], parts[_BLOCKS], call.inputs))
+            program.clear_stale_caches(values, self.private.lasting_caches())
         blanks.made.clear()
         arguments = Arguments(call, program, self._versions, paths)
         arguments.decode(parts)
@@ -404,11 +415,15 @@ class Executor:
                     self._stragglers.await_programs(program.name)
             if is_followed or _libraries or self._residue.entries.has_any:
                 self._residue.after_task(program)
-                if self._residue.is_compared:
-                    self._versions.unstored.difference_update(self._running.outputs)
             if not self._guest.is_untouched():
                 self._is_touched = True
                 self._guest.after_task()
+            if settings.watched or program.caches:
+                call = self._running
+                if call.ticket <= self.private.bounds[call.kind]:
+                    self._residue.note_private(call, program, [function, args, kwargs])
+            if self._residue.is_compared:
+                self._versions.unstored.difference_update(self._running.outputs)
         if errors.raised:
             raise errors.raised[0]
         if not program.intact():
@@ -429,7 +444,7 @@ class Executor:
         program.bind()
         self._bound = program
         if program.caches and not program.dynamic:
-            program.clear_stale_caches(b"")
+            program.clear_stale_caches(b"", self.private.lasting_caches())
         return program
 
     def _results(self, program: Program, result: Any) -> list[list[Any]]:

@@ -33,7 +33,7 @@ from tessel.protocol.work import (
     Work,
 )
 from tessel.system.gauge import Gauge
-from tessel.values import _audit
+from tessel.values import _audit, residue
 from tessel.worker import spawning
 from tessel.worker.executor import Executor
 from tessel.worker.files.read_once import READ_ONCE
@@ -138,7 +138,10 @@ class Worker:
             return Full(str(error))
         del seconds[: unit.handed_over]
         busy = time.monotonic() - unit.began
-        return _finished(unit, Outcome(len(seconds), failed, 0, stored, seconds, busy), parts)
+        outcome = Outcome(len(seconds), failed, 0, stored, seconds, busy)
+        outcome.is_kept, sample = self._executor.private.is_kept, self._executor.private.sample
+        outcome.sample = residue.encode(sample) if sample else b""
+        return _finished(unit, outcome, parts)
 
     def _exchange(self, unit: _Unit, lane: LaneOutputs, count: int) -> bool:
         """After `count` calls, feed the other lanes and wait for them. Return whether to go on."""

@@ -123,12 +123,13 @@ class Program:
             limit_numba_threads(self.cores)
         self.ready = True
 
-    def clear_stale_caches(self, dynamic_values: bytes) -> None:
+    def clear_stale_caches(self, dynamic_values: bytes, spared: set[str]) -> None:
         """Empty the user's `lru_cache`s if a global that they may have read is not the same."""
         for cache in self.caches:
             if _filled_under.get(cache) != (self._digest, dynamic_values):
                 _filled_under[cache] = self._digest, dynamic_values
-                caches.load(cache, None)
+                if not spared or caches.holder_of(cache) not in spared:
+                    caches.load(cache, None)
 
     def verify(self) -> None:
         """After `intact` has failed, raise TaskMisuse unless only Python's own caches changed."""

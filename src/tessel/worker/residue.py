@@ -14,10 +14,12 @@ from tessel.values import codec, residue
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 from tessel.values.report import TaskReport, read_report
-from tessel.values.residue import FRESH, Left, Start, State, Touches
+from tessel.values.residue import FRESH, Left, Sample, Start, State, Touches
 from tessel.values.uses import Uses
+from tessel.worker import skewing
 from tessel.worker.entries import Entries
 from tessel.worker.files.view import View
+from tessel.worker.private import Private
 from tessel.worker.programs import Program
 from tessel.worker.storage import Inputs, Outputs
 from tessel.worker.variables import Variables
@@ -34,12 +36,13 @@ class Residue:
     def __init__(self, carried: Carried, view: View) -> None:
         self._carried, self._view = carried, view
         self.entries = Entries(view, checksum)
-        self.variables = Variables()
+        self.variables, self.private = Variables(), Private()
         self._touches: Touches | None = None
         self._start = Start(is_own=True)
         self._holders: set[str] = set()
         self._end: State = {}
         self._parts: dict[int, dict[str, int]] = {}  # By version.
+        self._has_any = False  # Whether it got or left any.
         self.is_busy = False  #: Whether the call needs `finish`.
         self.is_compared = False  #: Whether its outputs need digests, and so have to be stored.
 
@@ -53,6 +56,8 @@ class Residue:
         if (start := _start_of(call, body, inputs)) is not None:
             start.is_repeated = self._carried.has_kept
             self._start, self.is_busy = start, True
+        if body.trial:  # What is followed must not differ between workers.
+            self._start.is_own = False
 
     def before_task(self, program: Program) -> None:
         start = self._start
@@ -78,8 +83,15 @@ class Residue:
         self._holders, end = self.entries.after_task()
         self._holders |= holders
         self._end |= end
-        self.is_compared = bool(self._holders and (self._end or self._start.state or self.is_busy))
+        self._has_any = bool(self._holders and (self._end or self._start.state or self.is_busy))
+        self.is_compared = self._has_any
         self.is_busy |= bool(self._holders or self._start.state)
+
+    def note_private(self, call: Call, program: Program, values: list[Any]) -> None:
+        with self._view.table:
+            self.private.after_task(call, program, values)
+        self.is_busy |= bool(self.private.holders)
+        self.is_compared |= bool(self.private.holders)
 
     def note_output(self, version: int, group: list[Any]) -> None:
         parts = [*islice(_parts_of(group[0], "", set()), _MOST_PARTS + 1)]
@@ -91,7 +103,8 @@ class Residue:
         self, call: Call, kind: Kind, seconds: float, report: TaskReport, outputs: Outputs
     ) -> None:
         start, unfit = self._start, self._carried.unfit + self.entries.unfit
-        if self._holders or self._touches:
+        sample = self._sample(call, seconds, report, outputs) if self.private.holders else None
+        if self._holders or self._touches or sample:
             state = residue.held_by(start.state, self._holders)
             changes = {v: self._end.get(v, FRESH) for v in residue.differing(state, self._end)}
             room = start.most_bytes
@@ -102,7 +115,7 @@ class Residue:
                 changes = {variable: value.bare() for variable, value in changes.items()}
             if start.is_own or residue.size_of(state) > min(room, _BYTES):
                 state = {variable: value.bare() for variable, value in state.items()}
-            made = dict(self._digests(call, report, outputs)) if self.is_compared else None
+            made = dict(self._digests(call, report, outputs)) if self._has_any else None
             start = Start(state, start.most_bytes, start.is_repeated, start.is_own)
             report.uses = report.uses or Uses()  # So that its results wait until it has retired.
             report.residue = residue.encode(
@@ -119,6 +132,7 @@ class Residue:
                     made=self.entries.made,
                     opened=self.entries.opened,
                     emptied=self.entries.emptied,
+                    sample=sample,
                 )
             )
         self.forget()
@@ -127,15 +141,28 @@ class Residue:
         self._start, self._holders, self._end, self._parts = Start(is_own=True), set(), {}, {}
         self._carried.unfit, self.entries.unfit, self._touches = [], [], None
         self.entries.made, self.entries.opened, self.entries.emptied = {}, {}, {}
-        self.is_busy = self.is_compared = False
+        self.is_busy = self.is_compared = self._has_any = False
+        self.private.holders = []
+
+    def _sample(
+        self, call: Call, seconds: float, report: TaskReport, outputs: Outputs
+    ) -> Sample | None:
+        is_unfollowed = report.uses and any(read.program for read in report.uses.reads)
+        # Libraries log as they start up, which each worker's do.
+        made = dict(self._digests(call, report, outputs, has_logs=False))
+        may_repeat = not (is_unfollowed or self._carried.is_spent)
+        if sample := self.private.finish(call, seconds, made, may_repeat=may_repeat):
+            told = marshal.loads(report.printed) if report.printed else ()
+            sample.is_random = skewing.has_drawn or any(piece[:1] == ("saw",) for piece in told)
+        return sample
 
     def _digests(
-        self, call: Call, report: TaskReport, outputs: Outputs
+        self, call: Call, report: TaskReport, outputs: Outputs, *, has_logs: bool = True
     ) -> Iterator[tuple[str, int]]:
         for index, version in enumerate(call.outputs):
             parts = self._parts.get(version) or {"": outputs.checksum_of(version)}
             yield from ((f"{index}{name}", digest) for name, digest in parts.items())
-        lines = _shown(report.printed).splitlines(keepends=True)
+        lines = _shown(report.printed, has_logs).splitlines(keepends=True)
         lines[_MOST_PARTS:] = [b"".join(lines[_MOST_PARTS:])]
         yield from ((f"line {at}", hash64(line)) for at, line in enumerate(lines))
         if report.failure:
@@ -174,13 +201,13 @@ def _parts_of(value: Any, name: str, seen: set[int]) -> Iterator[tuple[str, Any]
         yield from _parts_of(item, f"{name}.{at}", seen)
 
 
-def _shown(printed: bytes) -> bytes:
+def _shown(printed: bytes, has_logs: bool) -> bytes:
     """Return a call's text, but for what it printed as it filled a cache, which another may not."""
     text, depth = [], 0
     for piece in marshal.loads(printed) if printed else ():
         if type(piece) is not tuple:
             text += [piece] * (not depth)
-        elif piece[0] == "log" and not depth:
+        elif piece[0] == "log" and has_logs and not depth:
             records = (fields.get("msg") for fields in (piece[-2], *piece[-1]))
             text += (f"{message}\n".encode(errors="replace") for message in records)
         else:

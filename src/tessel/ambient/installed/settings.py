@@ -89,6 +89,12 @@ def begin_task() -> None:
     _touched.clear()
 
 
+def touched_packages() -> set[str]:
+    """Return those in which the running task has changed anything, a cache included."""
+    look()
+    return {path[0].partition(".")[0] for path in _touched}
+
+
 def current() -> list[Setting]:
     """Return those that differ from what imports and steps would leave."""
     has_news()

@@ -223,6 +223,8 @@ class Retirer:
         elif self.judge.starts.takes_back:
             self.judge.starts.send_redo()
             self._go_back_to(settled)
+        else:  # A running task may hold the trial's slot until its signal has been passed on.
+            self.judge.private.try_due(lambda: bool(self._late.arrived) or self._is_closed)
 
     @cached_property
     def _old_folders(self) -> OldFolders:

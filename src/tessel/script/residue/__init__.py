@@ -7,6 +7,7 @@ back, and runs again from the right state. If it then makes something else, its 
 
 judge   keeps the line-by-line state, and decides which calls run again
 habits  what trials have shown of each line
+private tries calls for what cannot be read or sent, such as installed libraries' caches
 starts  telling the master what calls are to start from
 objects which of the script's objects a call's copies stand for
 entries gives the script's own caches and cached properties that state, as it fills them

@@ -12,6 +12,7 @@ from tessel.script.residue.environment import Environment, is_stale
 from tessel.script.residue.firsts import Firsts
 from tessel.script.residue.habits import Habits, Meeting
 from tessel.script.residue.objects import Named, Names
+from tessel.script.residue.private import Private
 from tessel.script.residue.recency import Recency
 from tessel.script.residue.starts import Starts
 from tessel.usercode.sites import Site, Sites
@@ -96,6 +97,7 @@ class Judge:
         self._revived = 0  # The last ticket that has crashed and got the true variables.
         self.firsts = Firsts(objects.without_the_dead)
         self._link, self.sites, self.starts = link, sites, Starts(link, objects, self.firsts)
+        self.private = Private(link, self._private_refusal)
         #: As it is line by line, after the calls that have retired. Other threads copy it first.
         self.state: State = {}
         self.changes = 0  #: How often that has changed.
@@ -135,6 +137,8 @@ class Judge:
         self.starts.variables = self.environment.catch_up(report.ticket)
         if left.variables and is_stale(left.variables, self.starts.variables):
             self._give_variables(report, left.variables)
+        elif left.sample and not self.private.accepts(report, left.code, left.sample):
+            return False
         elif left.holders:
             self._take(report, left, len(data))
         if self.starts.takes_back:
@@ -314,6 +318,11 @@ class Judge:
             " that. Run the same command again, and the tasks that use it will run in the script,"
             " one at a time. To run them in parallel, have each set up and close all that it needs"
         )
+
+    def _private_refusal(self, site: int, others: set[int], holders: list[str]) -> JobStopped:
+        """Nothing says which call has left the state, or in which holder."""
+        sites = [self.sites.by_number[number] for number in (site, *others)]
+        return self.refusal(sites, " or ".join(holders))
 
     def _line(self, code: int, site: Site) -> _Line:
         if (key := (code, site.number)) not in self._lines:

@@ -1,0 +1,89 @@
+"""Calls that may leave state which Tessel cannot read or put back; see `script.residue.private`."""
+
+import contextlib
+import ctypes
+import math
+import os
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+from tessel.ambient.installed import settings
+from tessel.ambient.installed.surveys import packages_among
+from tessel.intercept.preload import LIBRARY
+from tessel.protocol.work import HELPER_PREFIX, Body, Call, Trial
+from tessel.values import caches
+from tessel.values.residue import MOST_TRIED_CALLS, Sample
+from tessel.worker import skewing
+from tessel.worker.files.read_once import READ_ONCE
+from tessel.worker.programs import Program
+
+_has_gone_outside = ctypes.PyDLL(LIBRARY).tessel_view_has_gone_outside
+
+
+class Private:
+    def __init__(self) -> None:
+        self.is_kept = False  #: Whether this worker now runs only trials.
+        self.trial = Trial.NONE
+        self.holders: list[str] = []  #: The running call's, if the script may try it.
+        self.sample: Sample | None = None  #: The last trial's.
+        #: By kind: a later call than this ticket cannot be among the job's first.
+        self.bounds: dict[int, float] = defaultdict(lambda: math.inf)
+        self._lowest: dict[int, set[int]] = defaultdict(set)
+        self._first = 0
+        self._in_turn = 0  # The ticket of a call that would make this the kept worker.
+
+    def begin(self, body: Body) -> None:
+        ticket = body.calls[0].ticket
+        is_plain = not (body.lane or body.remade or body.starts or body.given)
+        is_wanted = is_plain and ticket <= body.retired and not body.has_kept
+        self._in_turn, self.trial = ticket * is_wanted, body.trial
+
+    @contextlib.contextmanager
+    def trying(self) -> Iterator[None]:
+        """The user has seen what the call writes to standard error."""
+        self.is_kept, self.sample, self._in_turn = self.trial is Trial.AFTER_OTHERS, None, 0
+        if self.trial is Trial.SKEWED:
+            skewing.begin()
+        error, nowhere = os.dup(2), os.open(os.devnull, os.O_WRONLY)
+        os.dup2(nowhere, 2)
+        try:
+            yield
+        finally:
+            os.dup2(error, 2)
+            os.close(error)
+            os.close(nowhere)
+
+    def lasting_caches(self) -> set[str]:
+        """Return the holders that another task's globals must not empty."""
+        return _opaque_holders() if self.trial else set()
+
+    def after_task(self, call: Call, program: Program, values: list[Any]) -> None:
+        if program.name.startswith(HELPER_PREFIX):
+            return
+        (lowest := self._lowest[call.kind]).add(call.ticket)
+        if len(lowest) >= MOST_TRIED_CALLS:
+            self.bounds[call.kind] = sorted(lowest)[MOST_TRIED_CALLS - 1]
+        holders = _opaque_holders().intersection(map(caches.holder_of, program.caches))
+        if settings.watched:
+            holders |= packages_among([*program.values(), *values]) | settings.touched_packages()
+        self.holders = sorted(holders - {"__main__"})  # A worker's passes for installed.
+
+    def finish(
+        self, call: Call, seconds: float, outputs: dict[str, int], *, may_repeat: bool
+    ) -> Sample | None:
+        """A call that may have acted outside its files is not run again for a trial's sake."""
+        sample = Sample(self.holders, outputs, self._first, seconds)
+        self._first = self._first or call.ticket
+        if self.trial:
+            self.sample = sample
+        if not may_repeat or READ_ONCE.has_helpers or _has_gone_outside():
+            return None
+        self.is_kept |= call.ticket == self._in_turn and not sample.first
+        sample.is_kept = self.is_kept
+        return sample
+
+
+def _opaque_holders() -> set[str]:
+    entries = caches.kept_entries()
+    return {each.variable.holder for each in entries if each.variable and each.is_opaque}

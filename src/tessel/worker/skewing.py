@@ -1,0 +1,56 @@
+"""Making a trial's outputs show what in them comes from a clock or from chance.
+
+A rounded duration is often the same in two clean runs, and less in a warm one. So here each reading
+of a clock is over a day later than the last. The worker runs nothing afterwards.
+"""
+
+import ctypes
+import datetime
+import gc
+import itertools
+import os
+import sys
+import time
+from collections.abc import Callable
+from typing import Any
+
+from tessel.ambient.installed import packages
+
+_CLOCKS = "time", "monotonic", "perf_counter", "process_time", "thread_time"
+_STEP_SECONDS = 90_061.777  # It changes the days, hours, minutes, seconds and their fractions.
+_TRUE_FOR = {*sys.stdlib_module_names, __name__.partition(".")[0]} - {"timeit"}  # For timeouts.
+_readings = itertools.count()
+has_drawn = False  #: Whether anything has asked the system for random bytes.
+
+
+def begin() -> None:
+    stand_ins = {id(os.urandom): _noting(os.urandom)}
+    for name in _CLOCKS:
+        seconds, nanoseconds = getattr(time, name), getattr(time, f"{name}_ns")
+        stand_ins[id(seconds)] = _skewed(seconds, float)
+        stand_ins[id(nanoseconds)] = _skewed(nanoseconds, lambda skew: int(skew * 1e9))
+    for names in map(packages.names_of, [*sys.modules.values()]):
+        found = [key for key, each in names.items() if id(each) in stand_ins]
+        # Like a built-in function, it must not become a method of a class that holds it.
+        names |= {key: staticmethod(stand_ins[id(names[key])]) for key in found}
+    (methods,) = gc.get_referents(vars(datetime.datetime))
+    methods["now"] = classmethod(_skewed(methods["now"], lambda skew: datetime.timedelta(0, skew)))
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(datetime.datetime))
+
+
+def _skewed(clock: Callable[..., Any], convert: Callable[[float], Any]) -> Any:
+    def read(*args: Any, **kwargs: Any) -> Any:
+        package = str(sys._getframe(1).f_globals.get("__name__")).partition(".")[0]
+        skew = 0 if package in _TRUE_FOR else next(_readings) * _STEP_SECONDS
+        return clock(*args, **kwargs) + convert(skew)
+
+    return read
+
+
+def _noting(draw: Callable[[int], bytes]) -> Any:
+    def note(size: int) -> bytes:
+        global has_drawn
+        has_drawn = True
+        return draw(size)
+
+    return note

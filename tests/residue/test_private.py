@@ -1,0 +1,168 @@
+"""A call that depends on what an earlier one left in a library's caches is found by a trial."""
+
+import os
+import signal
+import textwrap
+
+import psutil
+import pytest
+
+from tests.support.cases import lines_named, with_imports
+from tests.support.clusters import running_cluster
+from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
+
+LIBRARY = """
+import functools, random
+_grid, _cache, _table = None, {}, {f"k{i}": 1.0 for i in range(2000)}
+def grid(step=1.0):
+    global _grid
+    if _grid is None:
+        _grid = [step * i for i in range(4)]
+    return sum(_grid)
+def is_cold():
+    return _grid is None
+def area(cell, radius):
+    return _cache.setdefault(cell, cell * radius)
+def scale(factor):
+    old, _table["k7"] = _table["k7"], factor
+    return old
+@functools.cache
+def stream():
+    return random.Random(0)
+"""
+START = """
+sys.path.append(os.path.abspath("site-packages"))
+import mesh, sqlite3
+@functools.cache
+def database():
+    return sqlite3.connect(":memory:")
+def tables(new=None):
+    if new:
+        database().execute(f"create table if not exists run{new}(year)")
+    return len(database().execute("select name from sqlite_master").fetchall())
+"""
+AGAIN = "Run the same command again"
+
+
+def study(body, before="", calls="[member(m) for m in range(1, 7)]"):
+    body = textwrap.indent(body, "    ")
+    script = f"{START}{before}\n@task\ndef member(m):\n{body}\nprint({calls})\n"
+    return {SCRIPT: with_imports(script), "site-packages/mesh.py": LIBRARY}
+
+
+DEPENDENT = {
+    "a-lazy-global": study("return mesh.grid(m)"),
+    "two-calls": study("return mesh.grid(m)", calls="[member(1), member(2)]"),
+    "one-call-at-a-time": study("return mesh.grid(m)", calls="[sync(member(m)) for m in (1, 2)]"),
+    "a-cache-by-name": study("print(mesh.area(3, m))"),
+    "a-large-table": study("Path(f'{m}.txt').write_text(str(mesh.scale(m - 1.0)))"),
+    "a-librarys-cached-generator": study("return mesh.stream().random()"),
+    "a-cached-database": study("return tables(m)"),
+    "beside-a-time": study("return time.time(), mesh.grid(m)", calls="member(1)[1], member(2)[1]"),
+    "another-task-fills": study("return mesh.grid()", "task(lambda s: mesh.grid(s))(0.5)"),
+    "one-call-of-each": study("return tables()", "task(lambda n: tables(n))(5)", "member(1)"),
+    "behind-a-plain-task": study("return mesh.grid(m)", "task(lambda t: time.sleep(t))(0.3)"),
+}
+
+
+@pytest.mark.parametrize("name", DEPENDENT)
+def test_it_stops_once_and_is_then_right(name, cluster, tmp_path):
+    expected, stopped = run_with_oracle(cluster.runner, tmp_path, DEPENDENT[name])
+    assert stopped.status == 1 and AGAIN in stopped.stderr, str(stopped)
+    assert (SCRIPT, DEPENDENT[name][SCRIPT].count("\n")) in lines_named(stopped.stderr)
+    assert expected.stdout.startswith(stopped.stdout)
+    again = cluster.runner.run(tmp_path / "work")
+    assert (again.status, again.stdout) == (0, expected.stdout), str(again)
+
+
+COLD = "began = {0}\ntime.sleep(mesh.is_cold() * 0.3)\nreturn mesh.grid() * m, ({0} - began) // {1}"
+#: Only the first part of a result is printed.
+PLAIN = {
+    "a-fill": "return [mesh.grid() * mesh.area(m, 2)]",
+    "a-time": "return mesh.grid() * m, time.time(), os.getpid()",
+    "a-rounded-duration": COLD.format("time.perf_counter()", 0.3),
+    "a-duration-by-dates": COLD.format("datetime.datetime.now()", "datetime.timedelta(0, 0.3)"),
+    "a-log-of-the-start": "import logging\nif mesh.is_cold(): logging.error('')\n"
+    "return [mesh.grid()]",
+    "scipy": "from scipy import linalg\nreturn linalg.solve(np.eye(2) * m, [1, 2])",
+    "pandas": "return m, pd.DataFrame({'a': ['x', 'y'], 'b': [m, 2]}).groupby('a').mean()",
+    "xarray": "(d := xr.Dataset({'t': ('x', [m])}, {'x': [1]})).to_netcdf(f'{m}.nc')\nreturn m, d",
+    "matplotlib": "from matplotlib.figure import Figure\n(f := Figure((1, 1))).gca().plot([m])\n"
+    "f.savefig(f'{m}.png')\nreturn m, f",
+}
+
+
+@pytest.mark.parametrize("name", PLAIN)
+def test_a_plain_ensemble_is_seen_to_run_once_on_workers(name, cluster, tmp_path):
+    body = f"os.write(2, b'ran in the script' if os.getpid() == PID else b'ran.')\n{PLAIN[name]}"
+    files = study(body, "PID = os.getpid()", "[r[0] for r in sync([*map(member, range(1, 7))])]")
+    expected, outcome = run_with_oracle(cluster.runner, tmp_path, files)
+    assert_same(expected, outcome)
+    assert outcome.stderr.count("ran.") == 6
+
+
+LOG = "with open(f'{notes}/log', 'a') as file: file.write('.')"
+SERVER = """import socket
+server = socket.create_server({1}, family=socket.{0})
+server.setblocking(False)
+address = server.getsockname()
+def count():
+    try:
+        return server.accept() and 1 + count()
+    except BlockingIOError:
+        return 0
+def visit():
+    socket.socket(socket.{0}).connect(address)"""
+OUTSIDE = {
+    "an-untracked-path": f"""os.mkdir(notes := tessel.untracked("notes"))
+count = lambda: os.path.getsize("notes/log")
+def visit():
+    {LOG}""",
+    "a-server": SERVER.format("AF_INET", ("127.0.0.1", 0)),
+    "a-local-server": SERVER.format("AF_UNIX", "''"),
+}
+
+
+@pytest.mark.parametrize("name", OUTSIDE)
+@pytest.mark.parametrize("by_reader", [False, True])
+def test_no_effect_outside_is_repeated(name, by_reader, cluster, tmp_path):
+    call = "task(lambda x: visit())(member(m))" if by_reader else "member(m)"
+    body = "return mesh.grid()" if by_reader else "return visit(), mesh.grid()"
+    files = study(body, OUTSIDE[name], f"sync([{call} for m in range(4)]), count()")
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
+
+
+#: A trial writes nowhere, so it shows itself by its name.
+HELD = """if m == 2 and os.path.samestat(os.fstat(2), os.stat(os.devnull)):
+    import ctypes
+    ctypes.CDLL(None).prctl(15, {name!r}.encode())
+    while not os.path.exists(GO):
+        time.sleep(0.01)
+return mesh.grid({step})"""
+
+
+@pytest.mark.parametrize("victim", ["worker", "node", "script"])
+@pytest.mark.parametrize("step", ["m", "1"])
+def test_a_loss_during_a_trial_changes_no_verdict(victim, step, tmp_path):
+    name, go = f"held {os.getpid()}", tmp_path / "go"
+    body = HELD.format(step=step, name=name)
+    write_files(folder := tmp_path / "work", study(body, f"GO = tessel.untracked({str(go)!r})"))
+
+    def held():
+        return [each for each in psutil.process_iter(["name"]) if each.info["name"] == name]
+
+    with running_cluster(tmp_path / "cluster", nodes=3) as cluster:
+        nodes = {each["pid"] for each in cluster.status()["nodes"]}
+        with cluster.runner.start(folder) as running:
+            running.wait_for(held, "the trial")
+            (worker,) = held()
+            (node,) = nodes.intersection(each.pid for each in worker.parents())
+            if victim == "script":
+                running.kill()
+            else:
+                os.kill(node if victim == "node" else worker.pid, signal.SIGKILL)
+            go.touch()
+            outcome = cluster.runner.run(folder) if victim == "script" else running.finish()
+        assert (AGAIN in outcome.stderr) == (step == "m"), str(outcome)
+        outcome = cluster.runner.run(folder) if step == "m" else outcome
+    assert (outcome.status, outcome.stdout) == (0, "[6, 6, 6, 6, 6, 6]\n"), str(outcome)
