@@ -87,8 +87,8 @@ PLAIN = {
     "scipy": "from scipy import linalg\nreturn linalg.solve(np.eye(2) * m, [1, 2])",
     "pandas": "return m, pd.DataFrame({'a': ['x', 'y'], 'b': [m, 2]}).groupby('a').mean()",
     "xarray": "(d := xr.Dataset({'t': ('x', [m])}, {'x': [1]})).to_netcdf(f'{m}.nc')\nreturn m, d",
-    "matplotlib": "from matplotlib.figure import Figure\n(f := Figure((1, 1))).gca().plot([m])\n"
-    "f.savefig(f'{m}.png')\nreturn m, f",
+    "matplotlib": "import matplotlib.pyplot as plt\nf = plt.figure(figsize=(1, 1))\nplt.plot([m])\n"
+    "f.savefig(f'{m}.png')\nplt.close()\nreturn m, f",
 }
 
 
@@ -98,7 +98,7 @@ def test_a_plain_ensemble_is_seen_to_run_once_on_workers(name, cluster, tmp_path
     files = study(body, "PID = os.getpid()", "[r[0] for r in sync([*map(member, range(1, 7))])]")
     expected, outcome = run_with_oracle(cluster.runner, tmp_path, files)
     assert_same(expected, outcome)
-    assert outcome.stderr.count("ran.") == 6
+    assert outcome.stderr.count("ran.") == 6 and "not checked" not in outcome.stderr
 
 
 LOG = "with open(f'{notes}/log', 'a') as file: file.write('.')"
@@ -142,11 +142,16 @@ return mesh.grid({step})"""
 
 
 @pytest.mark.parametrize("victim", ["worker", "node", "script"])
-@pytest.mark.parametrize("step", ["m", "1"])
+@pytest.mark.parametrize("step", ["m", "1", "after-another-task"])
 def test_a_loss_during_a_trial_changes_no_verdict(victim, step, tmp_path):
     name, go = f"held {os.getpid()}", tmp_path / "go"
-    body = HELD.format(step=step, name=name)
-    write_files(folder := tmp_path / "work", study(body, f"GO = tessel.untracked({str(go)!r})"))
+    body, calls = HELD.format(step=step, name=name), "[*map(int, [member(1), member(2)])]"
+    before = f"GO = tessel.untracked({str(go)!r})"
+    if step == "after-another-task":  # Only the second call reads what that has left.
+        body = HELD.format(step="", name=name).replace("return", "return 6 if m != 2 else 2 *")
+        before += "\ntask(lambda a, b: mesh.grid(a[0] / b[0]))"
+        before += "(task(lambda n: np.ones(n))(10**5), np.full(10**5, 2))"
+    write_files(folder := tmp_path / "work", study(body, before, calls))
 
     def held():
         return [each for each in psutil.process_iter(["name"]) if each.info["name"] == name]
@@ -163,6 +168,7 @@ def test_a_loss_during_a_trial_changes_no_verdict(victim, step, tmp_path):
                 os.kill(node if victim == "node" else worker.pid, signal.SIGKILL)
             go.touch()
             outcome = cluster.runner.run(folder) if victim == "script" else running.finish()
-        assert (AGAIN in outcome.stderr) == (step == "m"), str(outcome)
-        outcome = cluster.runner.run(folder) if step == "m" else outcome
-    assert (outcome.status, outcome.stdout) == (0, "[6, 6, 6, 6, 6, 6]\n"), str(outcome)
+        assert (AGAIN in outcome.stderr) == (step != "1"), str(outcome)
+        assert "not checked" not in outcome.stderr
+        outcome = cluster.runner.run(folder) if step != "1" else outcome
+    assert (outcome.status, outcome.stdout) == (0, "[6, 6]\n"), str(outcome)

@@ -272,7 +272,9 @@ class Link(Batch):
             self.settled = max(self.settled, ticket)
             self._changed.notify_all()
 
-    def tell(self, message: wire.Retired | wire.Distrust | wire.Suspect | wire.Untrack) -> None:
+    def tell(
+        self, message: wire.Retired | wire.Distrust | wire.Suspect | wire.Untrack | wire.Try
+    ) -> None:
         self._send(message)
 
     def tell_in_turn(self, message: Stage | Lend) -> None:

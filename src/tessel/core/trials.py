@@ -26,15 +26,26 @@ class Trials:
         is_early = self.kept_on is not None and self._units[kind] <= 2
         return is_early and not self._graph.kinds[kind].name.startswith(HELPER_PREFIX)
 
+    def keep_inputs(self, task: int) -> None:
+        """Until the job ends, since a new kept worker would have to run the call again."""
+        for each in self._graph.inputs(task) if self._has_inputs(task) else ():
+            if each > 0:
+                self._graph.versions.references[each] += 1
+            else:
+                self._graph.blobs.acquire(each)
+
+    def _has_inputs(self, task: int) -> bool:
+        extent, blobs = self._graph.versions.extent, self._graph.blobs
+        return all(extent[e] if e > 0 else blobs.exists(e) for e in self._graph.inputs(task))
+
     def host_for(self, task: int, trial: Trial) -> Host | None:
         """Return None if the call cannot run again."""
         graph = self._graph
-        for each in graph.inputs(task):
-            if not (graph.versions.extent[each] if each > 0 else graph.blobs.exists(each)):
-                return None
+        if not self._has_inputs(task):
+            return None
         kind, usable = graph.kinds[graph.tasks.kind[task]], self._placement.usable
         hosts = [host for host in usable if not describe_shortfall(kind, host)] or [*usable]
-        if trial is Trial.AFTER_OTHERS and self.kept_on in hosts:
+        if trial in (Trial.BEFORE_OTHERS, Trial.AFTER_OTHERS) and self.kept_on in hosts:
             return self.kept_on
         return min(hosts, key=lambda host: host.load - host.open_cores, default=None)
 

@@ -169,7 +169,7 @@ class Suspect(Message):
 
 
 class Try(Message):
-    """Run the call whose turn it is to retire once more, and keep nothing of that."""
+    """Run a call once more, and store nothing. `Trial.NONE` only keeps its inputs for that."""
 
     request: int
     ticket: int

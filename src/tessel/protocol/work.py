@@ -103,6 +103,7 @@ class Trial(IntEnum):
     AFTER_OTHERS = 1  #: On the job's kept worker.
     CLEAN = 2  #: On a new one.
     SKEWED = 3  #: Likewise, with clocks that jump.
+    BEFORE_OTHERS = 4  #: On a new one, which is then the kept worker.
 
 
 class Body(Record):

@@ -19,8 +19,7 @@ NOWHERE = ""
 OBJECT, SERIAL = re.compile(r"<object (\d+)>"), re.compile(r"<#([\d.]+)>")
 #: An object of an input is numbered by a multiple of this, plus its own number in that input.
 INPUT_STEP = 2**32
-#: A function needs two calls tried for private state, and more if the kept worker is lost.
-MOST_TRIED_CALLS = 4
+TRIED_CALLS = 2  #: Of each function that can reach private state.
 
 
 class Variable(NamedTuple):

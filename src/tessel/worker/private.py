@@ -13,7 +13,7 @@ from tessel.ambient.installed.surveys import packages_among
 from tessel.intercept.preload import LIBRARY
 from tessel.protocol.work import HELPER_PREFIX, Body, Call, Trial
 from tessel.values import caches
-from tessel.values.residue import MOST_TRIED_CALLS, Sample
+from tessel.values.residue import TRIED_CALLS, Sample
 from tessel.worker import skewing
 from tessel.worker.files.read_once import READ_ONCE
 from tessel.worker.programs import Program
@@ -42,7 +42,8 @@ class Private:
     @contextlib.contextmanager
     def trying(self) -> Iterator[None]:
         """The user has seen what the call writes to standard error."""
-        self.is_kept, self.sample, self._in_turn = self.trial is Trial.AFTER_OTHERS, None, 0
+        self.is_kept = self.trial in (Trial.BEFORE_OTHERS, Trial.AFTER_OTHERS)
+        self.sample, self._in_turn = None, 0
         if self.trial is Trial.SKEWED:
             skewing.begin()
         error, nowhere = os.dup(2), os.open(os.devnull, os.O_WRONLY)
@@ -62,12 +63,14 @@ class Private:
         if program.name.startswith(HELPER_PREFIX):
             return
         (lowest := self._lowest[call.kind]).add(call.ticket)
-        if len(lowest) >= MOST_TRIED_CALLS:
-            self.bounds[call.kind] = sorted(lowest)[MOST_TRIED_CALLS - 1]
+        if len(lowest) >= TRIED_CALLS:
+            self.bounds[call.kind] = sorted(lowest)[TRIED_CALLS - 1]
         holders = _opaque_holders().intersection(map(caches.holder_of, program.caches))
         if settings.watched:
             holders |= packages_among([*program.values(), *values]) | settings.touched_packages()
         self.holders = sorted(holders - {"__main__"})  # A worker's passes for installed.
+        if self.trial:  # A warm library may have changed nothing.
+            self.holders = self.holders or [program.name]
 
     def finish(
         self, call: Call, seconds: float, outputs: dict[str, int], *, may_repeat: bool

@@ -97,7 +97,7 @@ class Judge:
         self._revived = 0  # The last ticket that has crashed and got the true variables.
         self.firsts = Firsts(objects.without_the_dead)
         self._link, self.sites, self.starts = link, sites, Starts(link, objects, self.firsts)
-        self.private = Private(link, self._private_refusal)
+        self.private = Private(link, sites, self.refusal)
         #: As it is line by line, after the calls that have retired. Other threads copy it first.
         self.state: State = {}
         self.changes = 0  #: How often that has changed.
@@ -318,11 +318,6 @@ class Judge:
             " that. Run the same command again, and the tasks that use it will run in the script,"
             " one at a time. To run them in parallel, have each set up and close all that it needs"
         )
-
-    def _private_refusal(self, site: int, others: set[int], holders: list[str]) -> JobStopped:
-        """Nothing says which call has left the state, or in which holder."""
-        sites = [self.sites.by_number[number] for number in (site, *others)]
-        return self.refusal(sites, " or ".join(holders))
 
     def _line(self, code: int, site: Site) -> _Line:
         if (key := (code, site.number)) not in self._lines:

@@ -1,0 +1,37 @@
+# Trials for what libraries keep privately
+
+Four tasks called `grid(step)`, which was `if _grid is None: _grid = make(step)` in an installed library. They gave `[6, 12, 6, 12]` for
+`[6, 6, 6, 6]`, with status 0. The change looks like a cache's fill, and [plain ensembles make such fills](limits/private_state.md).
+
+| Option | Why not, or why |
+| --- | --- |
+| Run one call twice in a process, as for compiled state that cannot be sent | The second run finds its own grid, and agrees. The state has to be another call's. |
+| Send the filled value to a trial | A connection cannot be sent. Large tables, `lru_cache`s and compiled variables are not even seen. |
+| Try only calls that are seen to fill something | It misses the same places, and SciPy and xarray are seen to in any case. |
+| Take the call back for its trial | Its readers run again too, so a pandas pipeline that ends in a database would insert twice. |
+| Run the earlier calls anew for each trial | The cost grows with the square of the number of functions. |
+| **Keep one worker for each function's first two calls, and only compare digests** | Chosen. The job's first such call usually makes its own worker that one. |
+
+I first let a lost worker's history go, and tried two later calls instead. That missed a set-up task's state after a node's death. So the
+tried calls' inputs are kept, and a new worker runs them again.
+
+Noise needs more care than in a model's trials, since nearly every job now has one. A duration, rounded, is often the same in two
+cold runs and less in a warm one. So one clean run has clocks that jump. An output that only tests a duration against a bound, and
+passes it only when warm, still stops the job once. So may a coarse random one, though it must first agree in six pairs of runs.
+
+## Cost
+
+Seconds for the ensemble alone, on 4 slots and two cores of a machine whose load was 100 to 170. Old is the same code with no trials.
+They ran in turn. That was before the kept worker could be rebuilt, which these runs do not need.
+
+| Ensemble | Old | New |
+| --- | --- | --- |
+| SciPy, 4 calls of 1 s | 1.27, 1.25, 1.38 | 2.11, 2.18, 2.22 |
+| The same, with a time in each result | 1.24, 1.34, 1.23 | 4.28, 4.05, 4.13 |
+| pandas, 4 of 1 s | 2.19, 2.01, 2.35 | 3.20, 4.09, 3.36 |
+| xarray to netCDF, 4 of 1 s | 4.37, 3.18, 3.36 | 3.97, 4.47, 4.52 |
+| Matplotlib, 4 of 1 s | 2.90, 4.81, 4.48 | 16.59, 18.60, 19.17 |
+| SciPy, 160 of 50 ms | 2.70, 2.99, 4.81 | 2.59, 3.92, 3.28 |
+
+With a time in each result and calls of 4 s, one run took 13.0 s. Trials go one at a time, so several different functions that are
+each called once, and used to overlap, now add up. That, and the space for kept inputs, were not measured.
