@@ -13,7 +13,8 @@ Four tasks called `grid(step)`, which was `if _grid is None: _grid = make(step)`
 | **Keep one worker for each function's first two calls, and only compare digests** | Chosen. The job's first such call usually makes its own worker that one. |
 
 I first let a lost worker's history go, and tried two later calls instead. That missed a set-up task's state after a node's death. So the
-tried calls' inputs are kept, and a new worker runs them again.
+tried calls' inputs are kept, and a new worker runs them again. That is dear with `--reuse`, where an edited function's trial
+repeats two calls of each earlier one. A bound of 10 s, with a notice, would have left a wrong answer.
 
 Noise needs more care than in a model's trials, since nearly every job now has one. A duration, rounded, is often the same in two
 cold runs and less in a warm one. So one clean run has clocks that jump. An output that only tests a duration against a bound, and
@@ -33,5 +34,7 @@ They ran in turn. That was before the kept worker could be rebuilt, which these 
 | Matplotlib, 4 of 1 s | 2.90, 4.81, 4.48 | 16.59, 18.60, 19.17 |
 | SciPy, 160 of 50 ms | 2.70, 2.99, 4.81 | 2.59, 3.92, 3.28 |
 
+The Matplotlib row is from before a fix, and from the worst of the load: a warm `pyplot` changed nothing, so its trial gave no digests
+and was repeated. One run afterwards took 4.04 s.
 With a time in each result and calls of 4 s, one run took 13.0 s. Trials go one at a time, so several different functions that are
 each called once, and used to overlap, now add up. That, and the space for kept inputs, were not measured.

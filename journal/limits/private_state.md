@@ -46,7 +46,7 @@ is `cache_is_read_in_one_call`, whose pair is in `state-read-without-a-trial.md`
 | A later call alone reads it, or alone leaves it | That pair. |
 | The call uses a socket, an untracked path, a helper or a program that cannot be followed | Only a second run tells it from the twin, a pandas ensemble that inserts its rows in a database. That run would insert a row twice. To run such calls in order instead would make the twin serial. |
 | The output that differs also holds a time, or a file that the script has rewritten since | Two clean runs differ there too, as the twin's do. Results are compared in up to 32 parts, text by line, and files whole. |
-| `--reuse` has skipped the writer, which took over 10 s | The twin is a long step whose plot is edited, and that step is promised to be skipped. The run names the call. So it does if a resume lacks a call's inputs, three attempts are lost, or a helper's write or a signal interrupts the trial. |
+| The writer leaves its worker unfit for any other call: a model's pointers, or hundreds of files that a library may have kept | No process can run both calls, so only refusing the twin, a model's ensemble that uses xarray, would do. This result does not vary. |
 
 Here the result depends on whether one worker ran both calls, so it falls short of the promise that a limit's result is the same in
 every run. `--check` gives a fault if both its normal runs are wrong alike, and a note if they print two different wrong

@@ -9,7 +9,7 @@ import pytest
 
 from tests.support.cases import lines_named, with_imports
 from tests.support.clusters import running_cluster
-from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
+from tests.support.scripts import ORACLE, SCRIPT, assert_same, run_with_oracle, write_files
 
 LIBRARY = """
 import functools, random
@@ -172,3 +172,32 @@ def test_a_loss_during_a_trial_changes_no_verdict(victim, step, tmp_path):
         assert "not checked" not in outcome.stderr
         outcome = cluster.runner.run(folder) if step != "1" else outcome
     assert (outcome.status, outcome.stdout) == (0, "[6, 6]\n"), str(outcome)
+
+
+PIPELINE = """
+import pandas as pd
+@task
+def load(source: ReadFile, weights):
+    return pd.read_csv(source) * weights.sum()
+@task
+def mean(frame):
+    return frame.x.mean() + {}
+@task
+def plain(m):
+    while os.path.samestat(os.fstat(2), os.stat(os.devnull)):  # A trial would never end.
+        time.sleep(1)
+    return np.sqrt(m)
+weights, frames = np.ones(10**6), []
+for m in range(3):
+    weights += 1
+    frames.append(load("in.csv", weights))
+print([*map(mean, frames), *map(plain, range(3))])
+"""
+
+
+def test_reuse_tries_an_edited_function_and_numpy_gets_no_trial(cluster, tmp_path):
+    write_files(tmp_path, {"in.csv": "x\n" + "1\n" * 10**6})
+    for more in 0, 1:
+        write_files(tmp_path, {SCRIPT: with_imports(PIPELINE.format(more))})
+        outcome = cluster.runner.run(tmp_path, options=["--reuse"])
+        assert outcome.status == 0 and outcome.stdout == ORACLE.run(tmp_path).stdout, str(outcome)

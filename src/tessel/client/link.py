@@ -286,10 +286,14 @@ class Link(Batch):
         message.request = next(self._requests)
         self._ask(message, message.request)
 
-    def try_call(self, ticket: int, trial: Trial, unless: Callable[[], bool]) -> bytes:
+    def try_call(
+        self, ticket: int, trial: Trial, meanwhile: Callable[[], None], is_due: Callable[[], bool]
+    ) -> bytes:
         self._send(wire.Try(request := next(self._requests), ticket, trial))
-        self._wait(lambda: self._tried.request == request or unless())
-        return self._tried.sample if self._tried.request == request else b""
+        while self._tried.request != request:
+            self._wait(lambda: self._tried.request == request or is_due())
+            meanwhile()
+        return self._tried.sample
 
     def stop(self, reason: str) -> None:
         """Have every wait raise JobStopped."""
@@ -493,8 +497,8 @@ class Link(Batch):
                 self._values.get(request, [])[first : first + len(values)] = values
             case wire.Piece(ticket, data):
                 self._pieces.setdefault(ticket, []).append(data)
-            case wire.Tried(request):
-                self._tried = message if request > self._tried.request else self._tried
+            case wire.Tried():
+                self._tried = message
             case wire.Answer(request):
                 self._answered.add(request)
             case Staged(version):

@@ -87,6 +87,8 @@ class Dispatcher:
 
     def dispatch(self, now: float, *, urgent: bool) -> None:
         graph, placement = self._graph, self.placement
+        if self._trials.waiting:
+            self.try_call(self._trials.waiting, now)
         for replays, home in self.homes.take_ready(now):
             seconds = self.estimates.seconds[graph.tasks.kind[replays[0]]] * len(replays)
             if self._locate(plan := self._planner.describe(replays, seconds)):
@@ -150,7 +152,10 @@ class Dispatcher:
         kind, floor = graph.tasks.kind[task], graph.tasks.floor[task]
         host, plan = self._trials.host_for(task, request.trial), self.describe([task])
         plan.body.trial, plan.body.unstored = request.trial, []
-        if host and self._locate(plan) and self._writers.prepare(host, now):
+        self._trials.waiting = None if host and self._writers.prepare(host, now) else request
+        if host is None or self._trials.waiting:
+            return
+        if self._trials.has_inputs(task) and self._locate(plan):
             self._define({kind}, host)
             wants = [self._copies.want(extent, host, is_hot=False) for extent in plan.fetched]
             run = Run(self._next_number, kind, wants, _encode(plan.body), True, trial=request.trial)

@@ -17,6 +17,7 @@ class Trials:
     def __init__(self, graph: Graph, placement: Placement, outbox: Outbox) -> None:
         self._graph, self._placement, self._outbox = graph, placement, outbox
         self.kept_on: Host | None = None  #: Where the job's kept worker is.
+        self.waiting: Try | None = None  #: For a usable host.
         self._sent: dict[int, tuple[int, Host, int]] = {}  # By unit: request, host and cores.
         self._units = Counter[int]()  # By kind.
 
@@ -28,21 +29,18 @@ class Trials:
 
     def keep_inputs(self, task: int) -> None:
         """Until the job ends, since a new kept worker would have to run the call again."""
-        for each in self._graph.inputs(task) if self._has_inputs(task) else ():
+        for each in self._graph.inputs(task) if self.has_inputs(task) else ():
             if each > 0:
                 self._graph.versions.references[each] += 1
             else:
                 self._graph.blobs.acquire(each)
 
-    def _has_inputs(self, task: int) -> bool:
+    def has_inputs(self, task: int) -> bool:
         extent, blobs = self._graph.versions.extent, self._graph.blobs
         return all(extent[e] if e > 0 else blobs.exists(e) for e in self._graph.inputs(task))
 
     def host_for(self, task: int, trial: Trial) -> Host | None:
-        """Return None if the call cannot run again."""
         graph = self._graph
-        if not self._has_inputs(task):
-            return None
         kind, usable = graph.kinds[graph.tasks.kind[task]], self._placement.usable
         hosts = [host for host in usable if not describe_shortfall(kind, host)] or [*usable]
         if trial in (Trial.BEFORE_OTHERS, Trial.AFTER_OTHERS) and self.kept_on in hosts:

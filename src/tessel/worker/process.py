@@ -140,6 +140,9 @@ class Worker:
         busy = time.monotonic() - unit.began
         outcome = Outcome(len(seconds), failed, 0, stored, seconds, busy)
         outcome.is_kept, sample = self._executor.private.is_kept, self._executor.private.sample
+        if sample:
+            READ_ONCE.review()
+            sample.ends_worker = self._executor.is_spent or READ_ONCE.is_spent
         outcome.sample = residue.encode(sample) if sample else b""
         return _finished(unit, outcome, parts)
 

@@ -224,7 +224,13 @@ class Retirer:
             self.judge.starts.send_redo()
             self._go_back_to(settled)
         else:  # A running task may hold the trial's slot until its signal has been passed on.
-            self.judge.private.try_due(lambda: bool(self._late.arrived) or self._is_closed)
+            self.judge.private.try_due(self._sort_late, lambda: bool(self._late.arrived))
+
+    def _sort_late(self) -> None:
+        with self._disk.lock:
+            if self._is_closed:
+                raise JobStopped("the script has ended")
+            self._late.sort()
 
     @cached_property
     def _old_folders(self) -> OldFolders:

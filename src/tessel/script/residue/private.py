@@ -7,6 +7,7 @@ script. No call is taken back: the further runs give only digests. After a resum
 worker's loss, the next trial has a new one run the earlier calls again.
 """
 
+import time
 from collections import Counter
 from collections.abc import Callable
 
@@ -14,14 +15,12 @@ from tessel.client.link import Link
 from tessel.protocol.script import Report, Try
 from tessel.protocol.work import Trial
 from tessel.usercode.sites import Site, Sites
-from tessel.values import origin
 from tessel.values.residue import TRIED_CALLS, Sample, decode_sample
 
 _NOTE = "residue.private "
-_MOST_ATTEMPTS = 3  # At one run.
+_PAUSES = 0, 0, 0.5, 2, 8  # Before each attempt at one run. An input may be out of reach for now.
 #: Before a stop, so many more clean runs must agree, or else pairs of runs if any part is random.
 _CLEAN_RUNS, _PAIRS = 2, 6
-_REUSED_SECONDS = 10.0  # `--reuse` is there to skip longer calls, so those stay skipped.
 
 
 class _NoAnswer(Exception):
@@ -34,8 +33,7 @@ class Private:
     ) -> None:
         self._link, self._sites, self._refusal = link, sites, refusal
         self._calls = Counter[int]()  # By code.
-        self._earlier: dict[int, Site] = {}  # By ticket: what the kept worker has to have run.
-        self._left_out: list[Site] = []  # Calls that it will lack, until the user is told.
+        self._earlier: list[int] = []  # The tickets that the kept worker has to have run.
         self._first = 0  # Its first ticket, or 0 if it has to start anew.
         self._users: set[int] = set()  # Sites.
         self._passed = 0  # A ticket.
@@ -48,47 +46,35 @@ class Private:
             self._due = report, code, sample
         return self._due is None
 
-    def try_due(self, unless: Callable[[], bool]) -> None:
-        """All calls before it must have retired. `unless` says when it cannot be waited for."""
+    def try_due(self, meanwhile: Callable[[], None], is_due: Callable[[], bool]) -> None:
+        """All calls before it must have retired. While it waits, it does what else `is_due`."""
         if self._due is None:
             return
         (report, code, sample), self._due = self._due, None
-        self._ticket, self._unless = report.ticket, unless
-        site, key = self._sites.by_number[report.site], f"{_NOTE}{code:x} {self._calls[code]}"
-        is_skipped = report.floor < 0
+        self._ticket, self._chores = report.ticket, (meanwhile, is_due)
+        key, is_skipped = f"{_NOTE}{code:x} {self._calls[code]}", report.floor < 0
         self._link.tell(Try(0, report.ticket, Trial.NONE))
         if is_skipped and key in self._link.ready().notes:
             self._first = 0
-        else:
-            try:
-                self._try(site, sample, is_on_kept_worker=sample.is_kept and not is_skipped)
-            except _NoAnswer:
-                self._first = 0
-                self._left_out.append(site)
-            while self._left_out:
-                other = self._left_out.pop()
-                self._link.on_notice(
-                    f"{other.name} ({other.file}:{other.line}) is not run again, so it is not"
-                    " checked for state in libraries' caches. `--check` does that"
-                )
+        elif self._passes(sample, is_on_kept_worker=sample.is_kept and not is_skipped):
             self._link.note(key, b"1")
-        if is_skipped and origin.is_reusable and sample.seconds > _REUSED_SECONDS:
-            self._left_out += [site] * (site not in self._left_out)
-        else:
-            self._earlier[report.ticket] = site
+        else:  # Nothing says which call has left the state, or in which holder.
+            sites = [self._sites.by_number[site] for site in (report.site, *self._users)]
+            raise self._refusal(sites, " or ".join(sample.holders))
+        self._earlier.append(report.ticket)
         self._calls[code], self._passed = self._calls[code] + 1, report.ticket
 
-    def _try(self, site: Site, sample: Sample, *, is_on_kept_worker: bool) -> None:
+    def _passes(self, sample: Sample, *, is_on_kept_worker: bool) -> bool:
         if not self._earlier and not sample.first:  # It has run just as it does line by line.
             self._first = self._ticket * is_on_kept_worker
-            return
-        # Clean runs come both before and after, so that a file which changes meanwhile is noise.
-        clean = self._run(Trial.CLEAN) if sample.first else sample
-        after = self._run_after_others() if self._earlier else sample
-        if self._depends(clean, _unlike(clean, after)):
-            # Nothing says which call has left the state, or in which holder.
-            users = map(self._sites.by_number.__getitem__, self._users)
-            raise self._refusal([site, *users], " or ".join(sample.holders))
+            return True
+        try:
+            # Clean runs come before and after, so that a file which changes meanwhile is noise.
+            clean = self._run(Trial.CLEAN) if sample.first else sample
+            after = self._run_after_others() if self._earlier else sample
+            return not self._depends(clean, _unlike(clean, after))
+        except _NoAnswer:
+            return False
 
     def _depends(self, clean: Sample, parts: set[str]) -> bool:
         """Say whether any of these parts of a call's outputs differs by more than chance."""
@@ -105,29 +91,25 @@ class Private:
         return bool(parts)
 
     def _run_after_others(self) -> Sample:
-        for _ in range(_MOST_ATTEMPTS):
-            if not self._first:
-                self._start_kept_worker()
-            if self._first and (sample := self._run(Trial.AFTER_OTHERS)).first == self._first:
+        for _ in _PAUSES:
+            for ticket in [] if self._first else [*self._earlier]:
+                sample = self._run(
+                    Trial.AFTER_OTHERS if self._first else Trial.BEFORE_OTHERS, ticket
+                )
+                self._first = self._first or ticket
+                if sample.ends_worker:  # So no call ever finds what it leaves.
+                    self._earlier.remove(ticket)
+                    self._first = 0
+                    return self._run_after_others()
+            if (sample := self._run(Trial.AFTER_OTHERS)).first == self._first:
                 return sample
             self._first = 0
         raise _NoAnswer
 
-    def _start_kept_worker(self) -> None:
-        for ticket in [*self._earlier]:
-            try:
-                self._run(Trial.AFTER_OTHERS if self._first else Trial.BEFORE_OTHERS, ticket)
-                self._first = self._first or ticket
-            except _NoAnswer:
-                if self._unless():
-                    raise
-                self._left_out.append(self._earlier.pop(ticket))
-
     def _run(self, trial: Trial, ticket: int = 0) -> Sample:
-        for _ in range(_MOST_ATTEMPTS):
-            if self._unless():
-                break
-            if data := self._link.try_call(ticket or self._ticket, trial, self._unless):
+        for pause in _PAUSES:
+            time.sleep(pause)
+            if data := self._link.try_call(ticket or self._ticket, trial, *self._chores):
                 return decode_sample(data)
         raise _NoAnswer
 
