@@ -86,11 +86,12 @@ class Private:
             parts -= _unlike(clean, again)
             is_random |= again.is_random or bool(count and _unlike(clean, again))
             if parts and is_random:
-                after = self._run_after_others() if self._earlier else self._run(Trial.CLEAN)
-                parts &= _unlike(clean, after)
+                parts &= _unlike(clean, self._run_after_others())
         return bool(parts)
 
     def _run_after_others(self) -> Sample:
+        if not self._earlier:
+            return self._run(Trial.CLEAN)
         for _ in _PAUSES:
             for ticket in [] if self._first else [*self._earlier]:
                 sample = self._run(
