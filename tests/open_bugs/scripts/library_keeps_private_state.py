@@ -1,7 +1,7 @@
 #: Proven limits
 #: What an installed library [keeps as it would a cache](libraries.md#what-each-process-keeps-to-itself) does not pass
 #: from tasks to the script. Nor does it pass to tasks if its module has also kept an integer, a flag, a temporary path or an
-#: object that is not plain data, or if it is large and keeps changing. `--check` finds an answer that depends on it.
+#: object that is not plain data. `--check` finds an answer that depends on it.
 #: Pass and return such values.
 #: Shows: another stdout: exit status 0
 """Tasks fill a made-up library's cache, and the script asks for the mean of its entries."""
