@@ -10,6 +10,7 @@ import pytest
 from tests.accounts.site import branch_of, lose
 from tests.cluster.test_slurm import run as slurm_says
 from tests.cluster.test_slurm import slurm  # noqa: F401 (a fixture)
+from tests.cluster.test_ssh import sshd  # noqa: F401 (a fixture)
 from tests.support.commands import wait_until
 
 STUDY = """
@@ -120,6 +121,24 @@ def test_a_stopped_job_gets_its_copies_back_even_while_its_account_is_revoked(ro
         assert {path.stat().st_uid for path in packs} == {ann.uid}
         root.admit(ann)
         check_resume(ann)
+
+
+def test_a_node_is_not_drained_of_data_that_it_cannot_open(root):
+    with root.running("--nodes=3", "--slots=1"):
+        root.tessel("down")
+        (root.cluster / "data/node0/accounts/0123abcd/packs-1").mkdir(parents=True)
+        root.tessel("up")
+        assert "0123abcd may hold jobs' data" in root.refusal("drain", "node0")
+
+
+@pytest.mark.usefixtures("sshd")
+def test_over_ssh_an_account_needs_nothing_of_the_clusters_directory(folder, root, ann):
+    (root.work / "hosts").write_text("ash\nelm\n")
+    with root.running("--hosts=hosts", "--slots=2", "--heads=1", f"--data={folder}/tmp"):
+        root.admit(ann)
+        with ann.start_script(STUDY) as run:
+            check_finish(ann, run)
+        assert not root.cluster.stat().st_mode & 0o077
 
 
 def test_three_heads_all_know_of_an_admission_and_its_end(etcd, root, ann):

@@ -201,6 +201,11 @@ def _wait_until_empty(cluster: Cluster, names: list[str]) -> None:
         nodes = [node for node in state.nodes if node.name in names and node.ready]
         if lost := sorted(set(names) - {node.name for node in nodes}):
             raise ClusterError(f"{some_of(lost)} went out of reach before it was empty")
+        for node in (node for node in nodes if node.problem):
+            raise ClusterError(
+                f"{node.name} cannot be emptied: {node.problem}. Mend that, or remove the folder"
+                " and restart the node"
+            )
         stored, busy = sum(n.stored_bytes for n in nodes), sum(n.busy_cores for n in nodes)
         empty = all(node.draining for node in nodes) and not stored and not busy
         if empty and empty_before:  # Twice, since masters take a moment to hear of the change.

@@ -33,7 +33,7 @@ class MemberState(msgspec.Struct):
     data_dir: str | None = None
     alive: bool = False
     ready: bool = False  #: A head is in full service; a node is in touch with a head.
-    problem: str = ""  #: Why it is not ready.
+    problem: str = ""  #: Why it is not ready, or what else is amiss.
 
 
 class HeadState(MemberState):
@@ -126,7 +126,7 @@ def survey(cluster: Cluster) -> ClusterState:
         elif name in heads:
             _add_process(heads[name], process, running, False)
     for node in nodes.values():
-        node.problem = "" if node.ready else "no head hears from it"
+        node.problem = node.problem if node.ready else "no head hears from it"
     stored: Counter[str] = Counter()
     for held in holdings.values():
         stored.update(held)
@@ -234,6 +234,7 @@ def _node(view: wire.NodeView) -> NodeState:
         view.presence.data_dir,
         alive=view.alive,
         ready=view.alive,
+        problem=status.problem,
         draining=member.draining,
         cores=member.cores,
         memory=member.memory,

@@ -60,7 +60,7 @@ def allowed_answer(account: Account, answer: wire.Answer) -> wire.Answer:
 
     def without_others(status: wire.NodeStatus) -> wire.NodeStatus:
         jobs = {job: status.jobs[job] for job in own(list(status.jobs))}
-        return replace(status, jobs=jobs, orphaned=own(status.orphaned))
+        return replace(status, jobs=jobs, orphaned=own(status.orphaned), problem="")
 
     return replace(
         answer,

@@ -28,7 +28,7 @@ from tessel.protocol.wording import harmless
 from tessel.system.errors import ClusterError
 
 # Ticks are counted, so that the node's own pause is not held against a branch.
-_IDLE_TICKS, _RESTART_TICKS = 600, 20
+_IDLE_TICKS, _RESTART_TICKS, _UNKNOWN_TICKS = 600, 20, 50
 _SILENT_TICKS = 1200  # Longer than one that waits for its disk is silent.
 _MOST_JOBS = 4096
 _BRANCH = "tessel.node.branch"
@@ -132,6 +132,7 @@ class Branches:
         self._directory, self._cores = directory, cores
         self._all: dict[str, _Branch] = {}  # By the account's tag.
         self._unopened = directory.stored_accounts()  # They may hold data that nobody has named.
+        self._ticks = 0
 
     def on_admissions(self, admissions: list[Admission]) -> None:
         """One head may be behind another."""
@@ -172,9 +173,11 @@ class Branches:
             status.sent_bytes += branch.report.sent_bytes
             status.jobs |= branch.report.jobs
             status.orphaned += branch.report.orphaned
+        status.problem = next(filter(None, map(self._why_unopened, sorted(self._unopened))), "")
         return status
 
     def tick(self) -> None:
+        self._ticks += 1
         directory, reports = self._directory, [branch.report for branch in self._all.values()]
         directory.others_bytes = sum(report.disk_bytes for report in reports)
         directory.others_most = max((n for one in reports for n in one.jobs.values()), default=0)
@@ -184,6 +187,11 @@ class Branches:
                 self._tend(branch, branch.process)
             elif (branch.report.jobs or tag in self._unopened) and not branch.rest_ticks:
                 self._start(branch)
+
+    def _why_unopened(self, tag: str) -> str:
+        unknown = "no head names its account" * (self._ticks > _UNKNOWN_TICKS)
+        cause = self._all[tag].problem if tag in self._all else unknown
+        return cause and f"{self._directory.path}/accounts/{tag} may hold jobs' data, and {cause}"
 
     def _tend(self, branch: _Branch, process: _Process) -> None:
         directory = self._directory

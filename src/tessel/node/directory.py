@@ -59,7 +59,7 @@ class DataDirectory:
         return [entry.name for entry in self._packs.iterdir() if entry.name.isalnum()]
 
     def stored_accounts(self) -> set[str]:
-        return {folder.name for folder in self.path.glob("accounts/*")}
+        return {packs.parent.name for packs in self.path.glob("accounts/*/packs-*")}
 
     def open_to_accounts(self, cluster: Cluster, name: str) -> tuple[Path, Path | None]:
         """Return where their lasting and their local folders go."""

@@ -62,6 +62,7 @@ class NodeStatus(Record):
     room: int = 2**50  #: Bytes that it can store before it touches its reserve. May be negative.
     #: The jobs of which it has attempts that have outlived a master.
     orphaned: list[str] = msgspec.field(default_factory=list)
+    problem: str = ""  #: Why it cannot tell what an account's folder holds.
 
 
 class JobStatus(Record):
