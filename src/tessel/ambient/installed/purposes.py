@@ -274,6 +274,7 @@ def _is_tested(nodes: list[ast.AST], name: str) -> bool:
         if isinstance(node, ast.Assign) and reads(node.value):
             words |= {t.id for t in node.targets if isinstance(t, ast.Name)}
     tests = [node.test for node in nodes if isinstance(node, ast.If | ast.IfExp | ast.While)]
+    tests += [node.values[0] for node in nodes if isinstance(node, ast.BoolOp)]
     tried = [node.body[0] for node in nodes if isinstance(node, ast.Try) and node.handlers]
     return any(map(reads, (*tests, *tried)))
 
