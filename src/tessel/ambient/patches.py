@@ -52,7 +52,8 @@ def watch_mock() -> None:
 
 
 def _note_and_set(owner: Any, name: str, value: Any) -> None:
-    note(owner, name)
+    if not (issubclass(type(owner), type) and owner.__module__ == "unittest.mock"):
+        note(owner, name)  # Each mock fills a class of its own, which is no library's.
     setattr(owner, name, value)
 
 
