@@ -24,7 +24,7 @@ from tessel.ambient import (
 from tessel.ambient.installed import fills, steps
 from tessel.ambient.tables import Change, Snapshot, Tables
 from tessel.ambient.variables import differences
-from tessel.values import allocation, codec, hooks, imports, literals, origin, threads
+from tessel.values import allocation, codec, hooks, imports, origin, threads
 from tessel.values._guard import Guard, directory
 from tessel.values.errors import CannotTravel
 from tessel.values.process import Meaning, State
@@ -64,7 +64,6 @@ class Contents(NamedTuple):
     threads: dict[str, int]  #: The user's numbers, by library.
     steps: list[tuple[Any, ...]]  #: The fields of each.
     figures: list[int]  #: The numbers of the script's open ones.
-    is_pickling: bool
     fills: dict[str, bytes]
 
 
@@ -108,7 +107,6 @@ def apply(wanted: Contents, cores: int, enter_directory: Callable[[str], None]) 
     EVERYTHING.apply([*(("variables", *item) for item in changed.items()), *wanted.own])
     variables.take_on(wanted.unseen)
     time.tzset()
-    literals.is_pickling = wanted.is_pickling
     figures.in_script[:] = wanted.figures
     logs.restore(*wanted.loggers)
     logged_warnings.watch()
@@ -144,7 +142,6 @@ def _capture() -> State:
         threads.in_force(origin.environment),
         list(map(tuple, steps.taken)),
         figures.numbers(),
-        literals.is_pickling,
         fills.current(),
     )
     variables.watch(contents.watched)

@@ -4,7 +4,9 @@ This is the hot path, so whatever can be is worked out once for each task, shape
 """
 
 import functools
+import sys
 import threading
+import traceback
 from pathlib import PurePath
 from time import perf_counter
 from types import FrameType
@@ -47,10 +49,13 @@ from tessel.usercode.returned_arguments import (
 )
 from tessel.usercode.returned_paths import returned_path
 from tessel.usercode.sites import Site, Sites
-from tessel.values import builtin, literals
+from tessel.values import builtin, originals
+from tessel.values import identity as identity_tests
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
 from tessel.values.errors import CannotTravel, TaskMisuse
+from tessel.values.members import mutable_objects
+from tessel.values.modules import is_user_file
 from tessel.values.nodes import ATOMS, UNPASSED
 
 if TYPE_CHECKING:
@@ -194,6 +199,7 @@ class Caller:
         self._require_kept = Form(self._packer.task(require_kept), 1, Shape({}))
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
         self._labels, self._open_files, self._output = Labels(link), open_files, output
+        identity_tests.refusal = self._refusal
         self._helpers, self._has_noticed, self._homes = 0, False, Homes()
         self._suspects: set[int] = set()  # Results that may take an array's operators over.
         link.on_dropped.append(self._suspects.difference_update)
@@ -246,9 +252,6 @@ class Caller:
             if callable(sent):
                 return sent(functools.partial(self._run_here, line, task, args, kwargs, caller))
             ticket, written, must_wait = sent
-            if literals.is_pickling and (given := literals.among(args, kwargs, self._behind)):
-                results = range(ticket + 1, ticket + 1 + line.results)
-                self._waiter.aliases.literals.update(dict.fromkeys(results, given))
             if ticket == self._waiter.aliases.mortal_ticket and caller not in self._sites.mapping:
                 must_wait = self._outlast_arguments(site, ticket)
             if line.is_usual:
@@ -274,10 +277,18 @@ class Caller:
             self._trusted.add(site)
         return value
 
-    def _behind(self, item: Any) -> list[Any]:
-        if version := pending_version(item):
-            return [*self._waiter.aliases.literals.get(version, {}).values()]
-        return [] if unwrap(item) is item else [unwrap(item)]
+    def _refusal(self, message: str) -> TaskMisuse:
+        frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+        user = next((each for each in frames if is_user_file(each.f_code.co_filename)), None)
+        self._output.object_to(
+            TaskMisuse(message), self._sites.find(user, "is").number if user else 0
+        )
+        return TaskMisuse(message)
+
+    def _put_now(self, value: object) -> Future:
+        version = self._link.put(encode([value], origin=0))
+        originals.note_put(version, [value, *mutable_objects([value])])
+        return make_future(version)
 
     def _outlast_arguments(self, site: Site, ticket: int) -> bool:
         """Arguments are kept until all tasks up to their own have said what they made of them."""
@@ -359,7 +370,7 @@ class Caller:
             self._waiter.aliases.defaults.catch_up(search.entered.values())
             self._waiter.entries.before_copy(search.entered.values())
             if not (search.met_future or search.trapped):
-                return make_future(self._link.put(encode([value], origin=0)))
+                return self._put_now(value)
             # Some of it may be on the cluster already, so a task puts it together.
             ticket, _, _ = self._way(self._identity, self._sites.find(caller, "put"))((value,), {})
             self._helpers += 1
@@ -367,7 +378,7 @@ class Caller:
             self._output.after_call()
             if self._waiter.aliases.gave_twins(ticket):  # A sync makes them one.
                 value = self._waiter.sync(value, paths=False)
-                return make_future(self._link.put(encode([value], origin=0)))
+                return self._put_now(value)
             return snapshot
 
     def assign(self, array: Any, index: Any, value: Future, caller: FrameType) -> bool:

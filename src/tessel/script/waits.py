@@ -275,7 +275,7 @@ class Waiter:
             list(map(get_version, futures)) != versions
             or len(set(versions)) < len(versions)
             or not all(map(operator.is_, map(get_value, futures), repeat(PENDING)))
-            or (atoms := decode_constants(values)) is None
+            or (atoms := decode_constants(values, versions)) is None
         ):
             return False
         steps = zip(

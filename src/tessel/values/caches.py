@@ -138,8 +138,12 @@ class Watched:
         variable = Variable(holder_of(self.cache), name) if name else None
         if variable:
             hooks.before_entry(variable, self)
-        compute = functools.partial(self._compute, *args, **kwargs)
         name, before = name or (key and _name_by_contents(arguments)), self.cache.cache_info()
+
+        def compute() -> Any:
+            result = self._compute(*args, **kwargs)
+            return hooks.name_kept_nans(result, lambda: (key, arguments)) if key else result
+
         try:
             if not (key and name):
                 return hooks.make_entry(variable, compute, self)

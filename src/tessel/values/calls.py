@@ -29,6 +29,7 @@ from tessel.values import (
     immutables,
     literals,
     nodes,
+    originals,
     process,
     reach,
 )
@@ -167,10 +168,10 @@ class PackedTask:
         ) -> int:
             nonlocal heavy_calls
             before()
-            if literals.is_pickling and not program.is_current():
+            if literals.marks_calls and not program.is_current():
                 program.select(program.refresh())  # It notes the globals.
             is_current = program.is_current
-            if literals.is_pickling and literals.marks_for_call(args, kwargs):
+            if literals.marks_calls and literals.marks_for_call(args, kwargs):
                 pass  # Only handlers can keep those shared.
             elif may_be_bare and not kwargs and is_flat(args):
                 # A first call must look like any other, or it would be new wherever it moved.
@@ -182,7 +183,9 @@ class PackedTask:
                     and not (catalog.is_tracking and program.tracked())
                     and (data := dumps_within(args, MAX_INLINE_BYTES))
                 ):
-                    return enter(program.kind, site, data, [], 1)
+                    ticket = enter(program.kind, site, data, [], 1)
+                    originals.note_call(ticket, program.reach.originals, args)
+                    return ticket
             elif heavy_calls:
                 heavy_calls -= 1
             elif program.is_static and not (catalog.is_tracking or hooks.script_has_copies):
@@ -195,6 +198,7 @@ class PackedTask:
                 ):
                     inputs, end = encoder.inputs, first + len(writes) + files[2]
                     ticket = enter(program.kind, site, data, inputs, end - 1)
+                    _keep_originals(ticket, program, encoder, args, kwargs, writes)
                     note(ticket, site, inputs, writes, ticket + first, encoder, _EMPTY)
                     if files is not NO_FILES:
                         after(ticket, ticket + end)
@@ -228,7 +232,7 @@ class PackedTask:
             found, refer, met = program.reach, self.packer.refer, [*args, *kwargs.values()]
             if keyed := found.dynamic and caches.keyed_by_objects(found.dynamic.values()):
                 refer = functools.partial(_noting, met, refer)
-            marks = literals.marks_for_call(args, kwargs) if literals.is_pickling else _EMPTY
+            marks = literals.marks_for_call(args, kwargs) if literals.marks_calls else _EMPTY
             encoder = TableEncoder(refer, skips_containers)
             bound = starmap(definitions.read, found.dynamic.values()) if found.dynamic else ()
             try:
@@ -280,6 +284,7 @@ class PackedTask:
         ticket = self.packer.link.submit(program.kind, site, data, inputs, outputs)
         if catalog.is_tracking:
             self.packer.holdings.add(range(ticket + 1, ticket + 1 + outputs), program.tracked())
+        _keep_originals(ticket, program, encoder, args, kwargs, writes)
         self.packer.note(ticket, site, inputs, writes, ticket + (1 + results), encoder, checksums)
         return ticket
 
@@ -348,6 +353,18 @@ class PackedTask:
             list(map(spill, positional)),
             keywords and {name: spill(node) for name, node in keywords.items()},
         )
+
+
+def _keep_originals(
+    ticket: int, program: Program, encoder: Encoder, args: Any, kwargs: Any, writes: Writes
+) -> None:
+    found, objects, inputs = program.reach, encoder.objects, encoder.positions
+    values = (*args, *kwargs.values(), *starmap(definitions.read, found.dynamic.values()))
+    holders = [*(each for each in values if type(each) not in (list, dict)), *kwargs, *objects]
+    is_checked = not (inputs or writes or caches.are_reached())
+    is_checked = is_checked and literals.are_plain(map(type, objects))
+    results = program.options.results
+    originals.note_call(ticket, found.originals, holders, inputs, results, writes, is_checked)
 
 
 def _noting(met: list[Any], refer: Refer, item: Any) -> Any:

@@ -13,7 +13,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from tessel.cpython.bytecode import summarize
-from tessel.values import hooks
+from tessel.values import hooks, identity
 
 
 class Namespace:
@@ -28,6 +28,7 @@ class Body:
 
     def __init__(self, code: CodeType, namespace: Namespace) -> None:
         self.code, self.namespace = code, namespace
+        self.running = code  #: With the hooks that it has in this process.
         self.has_named_function = False
 
 
@@ -97,7 +98,9 @@ class Catalog:
         body = self._bodies.get((code, id(names)))
         if body is None:
             original = hooks.original_code(code)
-            body = self._bodies.get((original, id(names))) or Body(original, self.namespace(names))
+            if (body := self._bodies.get((original, id(names)))) is None:
+                body = Body(original, self.namespace(names))
+                body.running = identity.for_worker(original) if hooks.in_worker else code
             self._bodies[code, id(names)] = self._bodies[original, id(names)] = body
         return body
 

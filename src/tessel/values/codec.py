@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from tessel.values import _marshal, arrays, hooks, immutables, literals, nodes, sheaves
+from tessel.values import _marshal, arrays, hooks, immutables, literals, nodes, originals, sheaves
 from tessel.values._walker import is_flat
 from tessel.values.catalog import catalog
 from tessel.values.decoder import Decoder, overwrite
@@ -33,6 +33,7 @@ StandIns = dict[int, Callable[[Any], Any]]
 _TREE_FORMS = _TREE_FORM + _SHARED_TREE_FORM
 _CONSTANT_TAGS = nodes.ATOM_TUPLE, nodes.SCALAR
 _ALIGNMENT = 64
+_NOTES = 5  # A position in a tree form; see `literals.PASSED`.
 #: Smaller blocks are copied out, so that a small array does not keep a mapping alive.
 _MAPPED_BYTES = 64 * 1024
 checksum: Callable[[Any], int] = xxhash.xxh3_64_intdigest
@@ -65,7 +66,8 @@ class Encoding:
                     self.buffers.append(block)
             numbers = [encoder.numbers.get(id(member)) for member in group]
             parts = members, numbers, table, blocks, list(map(len, self.buffers))
-            self.tree = dumps(parts)
+            passed = literals.singled_out.get(literals.PASSED)
+            self.tree = dumps(parts + passed.clues if passed else parts)
         except RecursionError:
             raise CannotTravel(TOO_DEEP) from None
 
@@ -96,7 +98,7 @@ class GroupDecoder(Decoder):
             raise ValueError(f"unknown value format {data[0]}; is this another version of Tessel?")
         # Copying a short value is quicker than making a view of it.
         rest = data[1:] if len(data) < arrays.INLINE_BYTES else memoryview(data)[1:]
-        members, numbers, table, blocks, sizes = marshal.loads(rest)
+        members, numbers, table, blocks, sizes, *notes = marshal.loads(rest)
         Decoder.__init__(self, table, blocks)
         self._buffers = _last_blocks(memoryview(data), sizes) if sizes else []
         if into:
@@ -105,7 +107,7 @@ class GroupDecoder(Decoder):
                 n: target for n, target in pairs if n is not None and target is not None
             }
             self._adopt_memory()
-        self.group = self.each(literals.shared(members))
+        self.group = self.each(originals.restored(members, *notes))
 
     def buffer(self, index: int) -> np.ndarray:
         view = self._buffers[index]
@@ -220,7 +222,7 @@ def decode(data: Buffer, into: Sequence[Any] = ()) -> list[Any]:
     Large arrays use the memory of `data` if it is writable.
     """
     if data[0] == ATOM_FORM[0]:
-        return [literals.shared(marshal.loads(data[1:]))]
+        return originals.restored([marshal.loads(data[1:])])
     if data[0] != ARRAY_FORM[0]:
         return GroupDecoder(data, into).group
     array = decode_array(data)
@@ -244,7 +246,7 @@ def index_of(data: Buffer) -> tuple[list[int], dict[int, list[int]]]:
     """Return the numbers of a group's members, and of the arrays with which each shares a block."""
     if data[0] not in _TREE_FORMS:
         return [], {}
-    _, numbers, table, _, _ = marshal.loads(memoryview(data)[1:])
+    _, numbers, table, *_ = marshal.loads(memoryview(data)[1:])
     blocks: dict[int, list[int]] = {}
     for number, index, _ in table:
         blocks.setdefault(index, []).append(number)
@@ -256,7 +258,7 @@ def is_bare(group: Sequence[Any]) -> bool:
     return len(group) == 1 and type(group[0]) is np.ndarray and not group[0].dtype.hasobject
 
 
-def decode_constants(groups: list[Any]) -> list[Any] | None:
+def decode_constants(groups: list[Any], versions: Sequence[int] = ()) -> list[Any] | None:
     """Return the member of each group, all at once, if each is a constant, and in `bytes`.
 
     A constant is an atom, a NumPy number, or a tuple of those. Nothing can be shared with one.
@@ -274,11 +276,13 @@ def decode_constants(groups: list[Any]) -> list[Any] | None:
     ):
         return None
     loaded: list[Any] = marshal.loads(nodes.marshalled_list(list(map(_after_form, groups))))
-    loaded = literals.shared(loaded)
     if not has_trees:
-        return loaded
+        return originals.each_restored(loaded, versions)
     members = [item[0][0] if type(item) is tuple else item for item in loaded]
-    return Decoder([], []).each(members) if all(map(_is_constant, members)) else None
+    has_notes = any(type(item) is tuple and item[_NOTES:] for item in loaded)
+    if has_notes or not all(map(_is_constant, members)):
+        return None
+    return Decoder([], []).each(originals.each_restored(members, versions))
 
 
 def _is_constant(node: nodes.Node) -> bool:
@@ -303,7 +307,9 @@ def is_reference(data: bytes) -> bool:
     if data[0] == ATOM_FORM[0]:
         return True
     node = marshal.loads(data[1:])[0][0]
-    return type(node) is not tuple or node[0] in (nodes.DEFINED, nodes.IMPORTED, nodes.ATOM_TUPLE)
+    if type(node) is not tuple or node[1] == literals.ORIGINAL:
+        return True
+    return node[0] in (nodes.DEFINED, nodes.IMPORTED, nodes.ATOM_TUPLE)
 
 
 def fingerprint(

@@ -232,7 +232,8 @@ _replaced_modules: list[ModuleType | None] = []
 def _make_function(
     body: Body, cells: tuple[CellType, ...] | None, name: str, qualified: str, module: str
 ) -> FunctionType:
-    function = FunctionType(body.code, body.namespace.names, name, None, cells)
+    code = body.running if hooks.in_worker else body.code
+    function = FunctionType(code, body.namespace.names, name, None, cells)
     function.__qualname__, function.__module__ = qualified, module
     return function
 

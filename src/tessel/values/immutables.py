@@ -2,7 +2,6 @@
 
 Containers compare by identity first, and a NaN equals nothing. So `in`, `count`, `==` and look-ups
 tell a NaN from its copy. Each NaN is therefore named when it first travels, and keeps that name.
-So are a result's new strings, tuples and dates, if the script could tell; see `literals`.
 
 A name is an *origin* and a count, and is the same in every run. In a worker the origin is the
 fingerprint of the running call. In the script it is a checksum of what first carried the value.
@@ -80,12 +79,26 @@ def give(values: Iterable[Any], origin: int) -> None:
     for value in values:
         if id(value) not in _names:
             counts[origin] += 1
-            name = origin.to_bytes(8) + counts[origin].to_bytes(5)
+            name = _name(origin, counts[origin])
             # A worker may have read the result of another attempt at this call.
             _names.pop(id(_values.pop(_key(name, value), None)), None)
             find(name, value)
             if running is not None:
                 given[id(value)] = value
+
+
+def give_again(values: Iterable[Any], origin: int) -> dict[int, Any]:
+    """Name what any process may make. Return, by their ids, the objects that came first."""
+    twins = {}
+    for count, value in enumerate({id(each): each for each in values}.values(), 1):
+        if (first := find(name := _name(origin, count), value)) is not value:
+            twins[id(value)], _names[id(value)] = first, name
+            _values[name, type(value), id(value)] = value
+    return twins
+
+
+def _name(origin: int, count: int) -> bytes:
+    return origin.to_bytes(8) + count.to_bytes(5)
 
 
 def forget() -> None:

@@ -1,41 +1,46 @@
-"""Strings, tuples and dates keep their identity, if the script pickles or uses `is`.
+"""Marks that say which object a string, tuple or date is, where its contents do not.
 
-Line by line, every call returns the very same string, and a pickle stores it once. A decoded result
-has its own copy, which would change the pickle's bytes. So each copy is swapped for one original.
+A result has two kinds, for `originals`. A value is the task's *own* if it equals a constant, global
+or argument, and is another object. It is *passed* on if it equals one in an input. That goes by
+contents, since an input that was handed on has other identities than one that was stored, and a
+result's bytes must not depend on where units end. So only a call with no inputs has own values.
 
-Python shares equal strings that look like names, so the text tells which to swap. A tuple or
-another string is shared only if it *is* a constant, a global or an argument, which the worker sees,
-and says in the result. One that the task has made gets a name; see `immutables`.
+If the user's code has `is`, a call marks what it holds twice, and what is a global. That only lets
+a task answer where `identity` would refuse.
 """
 
 import ast
 import contextlib
 import datetime
 import itertools
-import marshal
-import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from types import CodeType
 from typing import Any, NamedTuple, TypeVar
 
+import numpy as np
+from xxhash import xxh3_128_digest
+
 from tessel.cpython.instances import own_dict
 from tessel.values import immutables
+from tessel.values._identity import gather, is_interned
+from tessel.values._marshal import dumps
 from tessel.values.modules import is_user_class
-from tessel.values.nodes import ATOMS, MARSHAL_VERSION
+from tessel.values.nodes import ATOMS, IMPORTED
 
 T = TypeVar("T")
-Given = dict[tuple[bytes, int], Any]
 _DATES = datetime.date, datetime.datetime, datetime.time, datetime.timedelta
-_known: dict[str, str] = {}
-_constants: dict[int, Any] = {}  # In a worker, by id.
-_MOST_PARTS = 256  # Of one call's arguments, or its outputs.
+OWN, ORIGINAL = (IMPORTED, __name__, "own"), (IMPORTED, __name__, "original")
+PASSED = 0  #: In place of an id. Its clue follows the tree.
+_MOST_PARTS = 256  # Of one call's arguments.
+_MOST_RETURNED = 4096
 _NO_CONTEXT = contextlib.nullcontext()
-_globals: dict[bytes, Any] = {}  # The originals.
-_given: Given = {}  # The arguments of the call whose result is being decoded.
-_tied: Given = {}  # What the running call holds twice.
+_globals: dict[bytes, Any] = {}
+_returned: dict[int, Any] = {}  # Earlier calls' arguments, which a library's cache may give again.
+ties: dict[tuple[bytes, int], Any] = {}  #: What the running call holds twice.
 singled_out: dict[int, "Constant"] = {}  #: By id, for the encoder.
-is_pickling = False  #: Whether the script does so, or compares values by `is`.
+marks_calls = False
+are_plain = {list, dict, np.ndarray}.issuperset  #: Other classes may hide what they hold.
 
 
 def tests_identity(tree: ast.Module) -> bool:
@@ -53,35 +58,6 @@ def tests_identity(tree: ast.Module) -> bool:
     )
 
 
-def note(tree: ast.Module) -> None:
-    """Take the strings that a module puts into values, and not those that it only looks up."""
-    global is_pickling
-    is_pickling = True
-    _known.update((text, sys.intern(text)) for node in ast.walk(tree) for text in _stored(node))
-
-
-def _stored(node: ast.AST) -> Iterator[str]:
-    parts: list[Any] = []
-    match node:
-        case ast.Dict(keys, values):
-            parts = [*keys, *values]
-        case ast.List(items) | ast.Tuple(items):
-            parts = [*items]
-        case ast.IfExp(_, first, second):
-            parts = [first, second]
-        case ast.Return(value) | ast.Assign(_, value) | ast.AnnAssign(value=value):
-            parts = [value]
-        case ast.Subscript(_, key, ast.Store()):
-            parts = [key]
-        case ast.Call(function, args, keywords):
-            name = getattr(function, "id", "")
-            yield from (each.arg for each in keywords if each.arg and name == "dict")
-            if name == "dict" or name[:1].isupper():
-                parts = [*args, *(each.value for each in keywords)]
-    constants = (part.value for part in parts if isinstance(part, ast.Constant))
-    yield from (each for each in constants if isinstance(each, str))
-
-
 class Constant(NamedTuple):
     """Stands for such a value while it is encoded."""
 
@@ -89,23 +65,18 @@ class Constant(NamedTuple):
     clues: tuple[bytes | int, ...] = ()
 
 
-def note_global(value: T) -> T:
-    """Return the one object that stands for a global's value, and for all that equal it."""
-    return _globals.setdefault(_key(value), value) if _is_followed(value) else value
-
-
 def _is_followed(item: Any) -> bool:
     if (cls := type(item)) is str:
         return len(item) > 1
-    return bool(item) and _is_literal(item) if cls is tuple else cls in _DATES
+    return bool(item) and is_literal(item) if cls is tuple else cls in _DATES
 
 
-def _inside(values: Iterable[Any], behind: Callable[[Any], Any] = lambda item: ()) -> list[Any]:
+def _inside(values: Iterable[Any]) -> list[Any]:
     """Return the strings, tuples and dates among the first parts of these values."""
     reached = [*values]
     for item in reached:
         cls = type(item)
-        parts = item if cls in (list, tuple) else behind(item)
+        parts: Iterable[Any] = item if cls in (list, tuple) else ()
         if cls is dict:
             parts = itertools.chain(item.values(), item)
         elif cls not in ATOMS and is_user_class(cls):
@@ -114,38 +85,47 @@ def _inside(values: Iterable[Any], behind: Callable[[Any], Any] = lambda item: (
     return [*filter(_is_followed, reached)]
 
 
-def among(
-    args: Any, kwargs: dict[str, Any], behind: Callable[[Any], Any] = lambda item: ()
-) -> Given:
-    """Return those in a call's arguments, by content and by how many equal ones come first.
-
-    `behind` returns what a future may hold.
-    """
-    found, equals = {}, Counter[bytes]()
-    for item in {id(each): each for each in _inside([*args, *kwargs.values()], behind)}.values():
-        found[key := _key(item), equals[key]] = item
-        equals[key] += 1
-    return found
-
-
 def marks_for_call(args: Any, kwargs: dict[str, Any]) -> dict[int, Constant]:
     """Single out those that a call holds twice, or that a task's code has as a global."""
     found = _inside([*args, *kwargs.values()])
     twice = (key for key, count in Counter(map(id, found)).items() if count > 1)
     marks = {key: Constant(tied, (number,)) for number, key in enumerate(twice)}
-    return marks | {id(e): Constant(original) for e in found if _globals.get(_key(e)) is e}
+    return marks | {id(e): Constant(original) for e in found if _globals.get(key_of(e)) is e}
 
 
-def marks_for_outputs(groups: list[list[Any]], given: Given, origin: int) -> dict[int, Constant]:
-    """Single out what a task had from its code and its arguments, and name what it has made."""
-    _tied.clear()
-    kept = [*_globals.values(), *(each for each in _constants.values() if type(each) is tuple)]
-    marks = dict.fromkeys(map(id, kept), Constant(original))
-    marks |= {id(each): Constant(argument, (rank,)) for (_, rank), each in given.items()}
-    found = _inside(groups)
-    immutables.give((e for e in found if id(e) not in marks and id(e) not in _constants), origin)
-    names = ((id(each), immutables.of(each)) for each in (*found, *given.values()))
-    return marks | {key: Constant(named, (name,)) for key, name in names if name}
+def marks_for_global(value: Any) -> dict[int, Constant]:
+    found = _inside([value]) if marks_calls else ()
+    return {id(each): Constant(original) for each in found if original(each) is each}
+
+
+def followed(holders: Iterable[Any]) -> list[Any]:
+    return [value for _, batch in gather(*holders) for value in batch]
+
+
+def constants(code: CodeType) -> list[Any]:
+    inner = (each for each in code.co_consts if type(each) is CodeType)
+    return [*code.co_consts, *itertools.chain.from_iterable(map(constants, inner))]
+
+
+def marks_for_own(found: list[Any], given: list[list[Any]]) -> dict[int, Constant]:
+    """Single out those in a result that only equal what the task was given."""
+    equal = [*filter(set(found).__contains__, itertools.chain.from_iterable(given))]
+    if not equal:
+        return {}
+    if len(_returned) > _MOST_RETURNED:
+        _returned.clear()
+    _returned.update(zip(map(id, equal), equal, strict=True))
+    suspects = filter(set(equal).__contains__, found)
+    return {id(e): Constant(own) for e in suspects if not (id(e) in _returned or is_interned(e))}
+
+
+def marks_for_passed(found: list[Any], inputs: dict[int, list[Any]]) -> dict[int, Constant]:
+    """List those in a result that an input has too. `inputs` is by position."""
+    positions, has = dict[bytes, int](), set(found).__contains__
+    for position in sorted(inputs, reverse=True):
+        positions |= dict.fromkeys(map(key_of, filter(has, inputs[position])), position)
+    note = dumps(dict(sorted(positions.items())))
+    return {PASSED: Constant(own, (note,))} if positions else {}
 
 
 @contextlib.contextmanager
@@ -162,56 +142,23 @@ def singling_out(marks: dict[int, Constant]) -> contextlib.AbstractContextManage
     return _filled(singled_out, marks) if marks else _NO_CONTEXT
 
 
-def of_call(given: Given) -> contextlib.AbstractContextManager[None]:
-    """Return a context in which to decode the result of a call that was given these."""
-    return _filled(_given, given)
-
-
-def note_constant(item: Any) -> None:
-    """Take a global's value, or code with the constants in it."""
-    if type(item) is str or (type(item) is tuple and _is_literal(item)):
-        _constants[id(item)] = item
-    for part in item.co_consts if type(item) is CodeType else item if type(item) is tuple else ():
-        note_constant(part)
-
-
-def _is_literal(item: Any) -> bool:
+def is_literal(item: Any) -> bool:
     if type(item) is tuple:
-        return all(map(_is_literal, item))
+        return all(map(is_literal, item))
     return type(item) in ATOMS and not immutables.is_nan(item)
 
 
-def _key(value: Any) -> bytes:
-    return repr(value).encode() if type(value) in _DATES else marshal.dumps(value, MARSHAL_VERSION)
+def key_of(value: Any) -> bytes:
+    return xxh3_128_digest(repr(value).encode() if type(value) in _DATES else dumps(value))
 
 
-def named(value: Any, name: bytes) -> Any:
-    return immutables.find(name, value)
+def own(value: Any) -> Any:
+    return value
 
 
 def tied(value: Any, number: int) -> Any:
-    return _tied.setdefault((_key(value), number), value)
-
-
-def argument(value: Any, rank: int = 0) -> Any:
-    return _given.get((_key(value), rank), value)
+    return ties.setdefault((key_of(value), number), value)
 
 
 def original(value: Any) -> Any:
-    return _globals.setdefault(_key(value), value)
-
-
-def shared(tree: T) -> T:
-    """Return what marshal has loaded, with the originals in it."""
-    return _shared(tree) if _known else tree
-
-
-def _shared(item: Any) -> Any:
-    cls = type(item)
-    if cls is str:
-        return _known.get(item, item)
-    if cls is list or cls is tuple:
-        return cls(map(_shared, item))
-    if cls is dict:
-        return {_shared(key): _shared(value) for key, value in item.items()}
-    return item
+    return _globals.setdefault(key_of(value), value)

@@ -6,7 +6,13 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import codec, hooks, properties, sources
+from tessel.values import (
+    codec,
+    hooks,
+    kept_nans,  # noqa: F401  It sets a hook.
+    properties,
+    sources,
+)
 from tessel.values.marks import Ref
 from tessel.values.nodes import ATOMS
 from tessel.values.residue import Made

@@ -39,6 +39,7 @@ from tessel.values import (
     definitions,
     imports,
     literals,
+    originals,
     places,
     singletons,
 )
@@ -104,6 +105,7 @@ class Reach:
         self.compared: set[str] = set()
         self.libraries: set[str] = set()
         self.files: imports.ModuleFiles = {}
+        self.originals = originals.Batch([])  #: What its code and its static places hold.
         self._refer = refer
         self._queue: collections.deque[str] = collections.deque()
         self._modules: dict[str, bool] = {}  # Those in use as objects. True: any attribute may be.
@@ -182,6 +184,10 @@ class Reach:
             self._meaning.append((key, "", summary.digest))
         if id(namespace) not in catalog.keys:
             return  # A library's own function: the library supplies its globals.
+        held, own = self.originals.values, literals.followed(literals.constants(body.running))
+        # An inner function may be from the plain compilation, whose constants are copies.
+        known = set(held) if "<" in body.code.co_qualname else ()
+        held += [each for each in own if each not in known]
         self.words |= summary.words
         self._passed |= summary.passed
         self.compared |= summary.compared
@@ -305,9 +311,11 @@ class Reach:
 
     def _add_static(self, place: PlaceKey, value: Any) -> None:
         found: list[str] = []
-        literals.note_global(value)
+        self.originals.values += literals.followed([value])
+        is_named = type(catalog.objects[place[0]]) is Namespace or place[1] == "__defaults__"
         try:
-            self.static[place], found = _encode_place(place, value)
+            with literals.singling_out(literals.marks_for_global(value) if is_named else {}):
+                self.static[place], found = _encode_place(place, value)
         except CannotTravel as error:
             message = strand(place, value, error)
             self.static[place] = _encode(Apply(places.Stranded, message))[0]

@@ -188,6 +188,10 @@ class Arguments(Decoder):
     def name_of(self, value: Any) -> str:
         return next((f"`{name}`" for name, given, _ in self.named() if given is value), "an array")
 
+    def groups(self) -> dict[int, list[Any]]:
+        """Return its inputs' values, by position."""
+        return self._groups
+
     def inputs_taken(self) -> Iterator[Taken]:
         for position, objects in self._taken.items():
             write = self._carried.index(position) if position in self._carried else None

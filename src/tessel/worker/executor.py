@@ -36,6 +36,7 @@ from tessel.values import (
     errors,
     finalizers,
     hooks,
+    identity,
     immutables,
     joins,
     literals,
@@ -49,7 +50,7 @@ from tessel.values.nodes import ATOMS, UNPASSED
 from tessel.values.report import TaskReport
 from tessel.values.sheaves import Sheaf
 from tessel.values.uses import Uses
-from tessel.worker import failures, imported, joining
+from tessel.worker import failures, imported, joining, origins
 from tessel.worker.appends import appended_to
 from tessel.worker.arguments import Arguments, JoinedArguments
 from tessel.worker.defaults import Defaults
@@ -99,7 +100,8 @@ class Executor:
         self._outputs: Outputs
         self._unit: tuple[Body, Inputs]
         self._has_copies = False  # Whether the running task can reach objects that may have some.
-        self._literals: literals.Given = {}  # Among the running call's arguments.
+        self._given: tuple[Any, ...] = ()  # The running call's arguments, if all are atoms.
+        identity.have_arrived = lambda atoms: origins.has_brought(self._running, self._bound, atoms)
         self._marks: dict[int, literals.Constant] = {}  # For its outputs.
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
@@ -219,6 +221,8 @@ class Executor:
         self._stored = 0  # How many of its outputs.
         self._ticket, self._is_followed, self._running = call.ticket, False, call
         immutables.running, self._marks = call.fingerprint, {}
+        literals.ties.clear()
+        identity.identified.clear()
         if immutables.counts and not self._versions.has_live:
             immutables.forget()
         failed = False
@@ -311,9 +315,10 @@ class Executor:
         if self._in_sandbox or self._view_state[0]:
             self._leave_sandbox(call, failed=False)
             self._undeclared.refuse_changed_input(call.outputs[result is None :])
-        if type(result) in ATOMS and not (literals.is_pickling and type(result) is str):
+        if type(result) in ATOMS and type(result) is not str:
             self._add(call.ticket + 1, codec.encode([result], origin=call.fingerprint))
         else:
+            self._given = args
             self._store(call, program, [[result]], None)
 
     def _prepare(self, call: Call, program: Program, parts: list[Any]) -> Arguments:
@@ -376,8 +381,6 @@ class Executor:
         return arguments
 
     def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
-        if literals.is_pickling:
-            self._literals = literals.among(args, kwargs)
         is_followed = _libraries or program.caches or self._residue.is_busy
         if is_followed or program.has_properties or self._variables.given:
             self._residue.before_task(program)
@@ -500,13 +503,16 @@ class Executor:
         if groups and program.results and type(groups[0][0]) is recorder.Handle:
             recorder.note_returned(groups[0][0])
         finished = [self._written(group, at, matching) for at, group in enumerate(groups, 1)]
-        if literals.is_pickling:
-            self._marks = literals.marks_for_outputs(groups, self._literals, call.fingerprint)
         for index, group in enumerate(finished):
             version = call.ticket + 1 + index
             if self._residue.is_compared:
                 self._residue.note_output(version, group)
             try:
+                self._marks = {}
+                if index < program.results:
+                    self._marks = origins.marks(group, program, self._arguments, self._given)
+                if self._marks and self._versions.stays_live(version):
+                    self._versions.marks[version] = self._marks
                 if apart or self._has_scratch or not self._versions.hand_on(version, group):
                     self._store_one(version, group, shared=version in self._versions.marked)
                 elif self._versions.stays_live(version):

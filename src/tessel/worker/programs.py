@@ -78,6 +78,13 @@ class Program:
         """Has every name that its code uses, and not the rest of its files' text."""
         return b"".join(filter(None, [*self._code.recipes.values(), *self._code.static.values()]))
 
+    @functools.cached_property
+    def constants(self) -> list[Any]:
+        """The strings, tuples and dates in its code and its static places."""
+        bodies = (each.running for each in self._owners.values() if type(each) is Body)
+        in_code = (each for code in bodies for each in literals.constants(code))
+        return literals.followed([*in_code, *(place[2] for place in self._static)])
+
     def values(self) -> list[Any]:
         """Return what its places hold now, and the libraries that it imports."""
         held = (definitions.read(*place[:2]) for place in (*self._static, *self.dynamic))
@@ -155,9 +162,7 @@ class Program:
 
     def _add(self, key: str, name: str, data: bytes | None) -> None:
         owner, value = catalog.get(key), ABSENT if data is None else _static_value(key, name, data)
-        value = value.code if type(value) is Body else value
-        value = literals.note_global(value)
-        literals.note_constant(value)
+        value = value.running if type(value) is Body else value
         definitions.write(owner, name, value)
         self._static.append((owner, name, value))
         if type(owner) is Namespace and value is not ABSENT:

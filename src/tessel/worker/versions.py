@@ -12,7 +12,7 @@ from collections import Counter
 from typing import Any
 
 from tessel.protocol.work import LARGE_BYTES, Call
-from tessel.values import arrays, codec, defaults, sheaves
+from tessel.values import arrays, codec, defaults, literals, sheaves
 from tessel.values.errors import CannotTravel, refuse
 from tessel.values.marks import Apply
 from tessel.values.snapshot import Mapped, Snapshot
@@ -70,6 +70,7 @@ class Versions:
         self._local: dict[int, bytes] = {}
         #: The versions, handed on or taken, that say that they share something.
         self.marked: set[int] = set()
+        self.marks: dict[int, dict[int, literals.Constant]] = {}  #: Of those that are handed on.
         self._readers: Counter[int] = Counter()
 
     def begin(
@@ -80,6 +81,7 @@ class Versions:
         self._live, self._local = {}, {}
         self._unit, self._calls = self._unit + 1, calls
         self.marked.clear()
+        self.marks.clear()
         later = itertools.islice(calls, 1, None)
         self._readers = Counter(itertools.chain.from_iterable(call.inputs for call in later))
 
@@ -118,8 +120,10 @@ class Versions:
     def _pieces(self, version: int, group: list[Any]) -> list[codec.Buffer]:
         maker = self._calls[bisect.bisect(self._calls, version, key=lambda c: c.ticket) - 1]
         origin = maker.fingerprint ^ (version - maker.ticket)
-        if version in self.marked:
-            return codec.named_encoding(group, None, origin).pieces(shared=True)
+        if version in self.marked or version in self.marks:
+            with literals.singling_out(self.marks.get(version, {})):
+                encoding = codec.named_encoding(group, None, origin)
+            return encoding.pieces(shared=version in self.marked)
         return codec.encode(group, origin=origin)
 
     def block(self, version: int) -> tuple[Any, Mapped | bytes]:
@@ -144,6 +148,7 @@ class Versions:
     def has_read(self, versions: list[int]) -> None:
         """Free what a call, other than the unit's first, was the last to read."""
         for version in versions:
+            self.marks.pop(version, None)
             if version in self._local:
                 self._readers[version] -= 1
                 if not self._readers[version]:

@@ -47,7 +47,7 @@ from tessel.protocol.script import Report
 from tessel.script.printing.output import Output
 from tessel.usercode.returned_arguments import is_built_in
 from tessel.usercode.sites import Sites, has_finalizer
-from tessel.values import codec, gaps, hooks, joins, literals
+from tessel.values import codec, gaps, hooks, joins, originals
 from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
@@ -119,7 +119,7 @@ class Aliases:
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
         self.read: set[int] = set()
         self._written: set[int] = set()
-        self.literals: dict[int, literals.Given] = {}  #: By result; see `values.literals.among`.
+        originals.by_version.clear()
         self._time = 0.0
         self._last_synced = 0
         self._heals = False
@@ -253,9 +253,15 @@ class Aliases:
 
         With `is_filled`, `into` is one ordinary array or None, whose memory is up to date already.
         """
-        if given := self.literals.pop(version, None):
-            with literals.of_call(given):
-                return self.decode(version, data, into, is_filled=is_filled)
+        token = originals.decoding.set(originals.by_version.get(version, originals.UNKNOWN))
+        try:
+            return self._decode(version, data, into, is_filled)
+        finally:
+            originals.decoding.reset(token)
+
+    def _decode(
+        self, version: int, data: codec.Buffer, into: Sequence[Any], is_filled: bool
+    ) -> list[Any]:
         if not self.is_involved(version, data):
             return [*into] if is_filled else codec.decode(data, into)
         keeper = self._keeper
@@ -418,8 +424,8 @@ class Aliases:
 
     def _note_dropped(self, versions: list[int]) -> None:
         self.read.difference_update(versions)
-        for version in versions if self.literals else ():
-            self.literals.pop(version, None)
+        for version in versions:
+            originals.by_version.pop(version, None)
         self._written.difference_update(versions)
         self._suspects.forget(versions)
         self._log((DROP, 0, versions))

@@ -32,7 +32,7 @@ from tessel.usercode.gating import (
 )
 from tessel.usercode.gating.rewrite import rewrite
 from tessel.usercode.gating.syntax import NAME, hook_name, imported_names
-from tessel.values import after_import, hooks
+from tessel.values import after_import, hooks, identity
 from tessel.values.modules import is_user_module
 
 _ungated: set[CodeType] = set()  # Code that was already loaded when the gate came.
@@ -54,7 +54,7 @@ def put_hooks(tree: ast.AST, imported: Collection[str], module: ast.Module | Non
 
 def bind(code: CodeType) -> CodeType:
     """Return the code with each placeholder replaced by its hook."""
-    return code.replace(co_consts=tuple(map(_bound, code.co_consts)))
+    return identity.watch(code.replace(co_consts=tuple(map(_bound, code.co_consts))))
 
 
 def _bound(constant: object) -> object:

@@ -16,6 +16,7 @@ from tessel.usercode.gating import code_cache, sources
 from tessel.usercode.gating._hooks import Hook
 from tessel.usercode.gating.path_flow import verb
 from tessel.values import hooks
+from tessel.values.identity import HOOK
 
 Places = dict[tuple[str, int], list[CodeType]]  #: By qualified name and first line.
 
@@ -26,7 +27,7 @@ loaded: dict[str, CodeType] = {}  #: The rewritten code of each module, by file.
 
 def has_hooks(code: CodeType) -> bool:
     """No compiler makes a constant of a function."""
-    return any(type(each) in (Hook, types.FunctionType) for each in code.co_consts)
+    return any(type(each) in (Hook, type(HOOK), types.FunctionType) for each in code.co_consts)
 
 
 def remember(gated: CodeType, plain: CodeType) -> None:
@@ -44,6 +45,8 @@ def keep_before_reload(file: str) -> None:
 
 
 def original_code(code: CodeType) -> CodeType:
+    if hooks.in_worker and code in hooks.unwatched:
+        return hooks.unwatched[code]
     if not any(map(has_hooks, sources.nested_code(code))):
         return code
     if code in _originals_of_text:

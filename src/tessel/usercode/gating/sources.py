@@ -22,11 +22,7 @@ _SCOPES = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda, ast.ClassDef)
 _DEEPEST_TREE = 4000
 #: By id, code whose file has been loaded again with another text.
 outdated: dict[int, CodeType] = {}
-_PICKLES = re.compile(
-    r"\b(\w*pickle|joblib|dill)\.(dump|Pickler)|to_pickle|(pickle|joblib) import|shelve"
-)
 _IS = re.compile(r"\bis\b(?! (not )?None)")
-_pickling: set[str] = set()  # Files whose code does either.
 _caches: list[Any] = []
 T = TypeVar("T")
 
@@ -47,10 +43,8 @@ def set_text(file: str, text: str) -> None:
         linecache.cache.pop(file, None)
         for cached in _caches:
             cached.cache_clear()
-    if _PICKLES.search(text) or (_IS.search(text) and literals.tests_identity(tree_of(file))):
-        _pickling.add(file)
-    for each in (texts if file in _pickling else [file]) if _pickling else ():
-        literals.note(tree_of(each))
+    if _IS.search(text) and literals.tests_identity(tree_of(file)):
+        literals.marks_calls = True
 
 
 def text_of(file: str) -> str:

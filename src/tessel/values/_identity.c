@@ -1,0 +1,187 @@
+/* The inner loops of `identity` and `originals`. `_identity.pyi` has the interface. */
+#include <Python.h>
+#include <datetime.h>
+
+#define MAX_DEPTH 32
+#define LARGE 1024
+
+static PyObject *has_copies, *is_users, *check_pair, *check_id, *FILE_NAME;
+static PyCFunction plain_id;
+
+static int ask(PyObject *facts, PyObject *key) {
+    PyObject *fact = PyObject_GetItem(facts, key);
+    Py_XDECREF(fact);
+    return fact ? fact == Py_True : -1;
+}
+
+static int is_checked(PyObject *value) {
+    int status = ask(has_copies, (PyObject *)Py_TYPE(value));
+    PyObject *names = status > 0 ? PyEval_GetGlobals() : NULL;
+    if (names == NULL) {
+        return Py_MIN(status, 0);
+    }
+    PyObject *file = PyDict_GetItem(names, FILE_NAME);
+    return file && PyUnicode_CheckExact(file) ? ask(is_users, file) : 1;
+}
+
+static PyObject *compare(PyObject *const *pair, Py_ssize_t count, int wants_same) {
+    if (count != 2) {
+        return PyErr_Format(PyExc_TypeError, "%s expected 2 arguments, got %zd",
+                            wants_same ? "is_" : "is_not", count);
+    }
+    int status = Py_TYPE(pair[0]) == Py_TYPE(pair[1]) ? is_checked(pair[0]) : 0;
+    PyObject *result = status > 0 ? PyObject_Vectorcall(check_pair, pair, 2, NULL) : NULL;
+    Py_XDECREF(result);
+    return status && !result ? NULL : PyBool_FromLong((pair[0] == pair[1]) == wants_same);
+}
+
+static PyObject *is_one(PyObject *module, PyObject *pair) {
+    return PyTuple_Check(pair) ? compare(PySequence_Fast_ITEMS(pair), Py_SIZE(pair), 1)
+                               : PyErr_Format(PyExc_TypeError, "expected a pair");
+}
+
+static PyObject *checked_is(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    return compare(args, count, 1);
+}
+
+static PyObject *checked_is_not(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    return compare(args, count, 0);
+}
+
+static PyObject *checked_id(PyObject *module, PyObject *value) {
+    hashfunc hash = Py_TYPE(value)->tp_hash;
+    int is_mutable = hash == PyObject_HashNotImplemented || hash == PyBaseObject_Type.tp_hash;
+    int status = is_mutable || !Py_IsInitialized() ? 0 : is_checked(value);
+    PyObject *result = status > 0 ? PyObject_CallOneArg(check_id, value) : NULL;
+    Py_XDECREF(result);
+    return status && !result ? NULL : plain_id(module, value);
+}
+
+/* The function stays the same object, so that every name for it is checked. */
+static void redirect(PyObject *function, PyMethodDef *own, PyCFunction code) {
+    *own = *((PyCFunctionObject *)function)->m_ml;
+    own->ml_meth = code;
+    ((PyCFunctionObject *)function)->m_ml = own;
+}
+
+static PyObject *install(PyObject *module, PyObject *args) {
+    static PyMethodDef own[3];
+    PyObject *id, *is, *is_not;
+    if (!PyArg_ParseTuple(args, "OOOOO!O!O!", &has_copies, &is_users, &check_pair, &check_id,
+                          &PyCFunction_Type, &id, &PyCFunction_Type, &is, &PyCFunction_Type,
+                          &is_not)) {
+        return NULL;
+    }
+    Py_INCREF(args);
+    if (plain_id == NULL) {
+        plain_id = PyCFunction_GET_FUNCTION(id);
+        redirect(id, own, checked_id);
+        redirect(is, own + 1, (PyCFunction)checked_is);
+        redirect(is_not, own + 2, (PyCFunction)checked_is_not);
+    }
+    Py_RETURN_NONE;
+}
+
+/* Append the followed values in this one. Return whether it is an atom or a tuple of those. */
+static int collect(PyObject *item, PyObject *found, int depth) {
+    int is_followed = 0, is_literal = 1;
+    if (PyFloat_CheckExact(item)) {
+        return !isnan(PyFloat_AS_DOUBLE(item));
+    } else if (PyUnicode_CheckExact(item)) {
+        is_followed = PyUnicode_GET_LENGTH(item) > 1 || PyUnicode_KIND(item) > 1;
+    } else if (PyTuple_Check(item) && depth < MAX_DEPTH) {
+        is_literal = PyTuple_CheckExact(item);
+        for (Py_ssize_t at = 0; at < Py_SIZE(item); at++) {
+            is_literal &= collect(PyTuple_GET_ITEM(item, at), found, depth + 1);
+        }
+        is_followed = is_literal && Py_SIZE(item);
+    } else if (!(PyLong_CheckExact(item) || PyBytes_CheckExact(item) || PyBool_Check(item) ||
+                 item == Py_None)) {
+        is_literal = 0;
+        is_followed = PyDate_CheckExact(item) || PyDelta_CheckExact(item) ||
+                      (PyDateTime_CheckExact(item) && PyDateTime_DATE_GET_TZINFO(item) == Py_None);
+    }
+    if (is_followed) {
+        PyList_Append(found, item);
+    }
+    return is_literal;
+}
+
+static int visit_item(PyObject *item, void *found) {
+    collect(item, found, 0);
+    return 0;
+}
+
+static int visit_attribute(PyObject *item, void *found) {
+    PyObject *key, *value;
+    for (Py_ssize_t at = 0; PyDict_Check(item) && PyDict_Next(item, &at, &key, &value);) {
+        collect(key, found, 0);
+        collect(value, found, 0);
+    }
+    return visit_item(item, found);
+}
+
+static void add_batch(PyObject *batches, PyObject *found) {
+    uint64_t mark = 0;
+    for (Py_ssize_t at = 0; at < Py_SIZE(found); at++) {
+        mark = (mark ^ (uintptr_t)PyList_GET_ITEM(found, at)) * 0x9E3779B97F4A7C15;
+        mark ^= mark >> 29;
+    }
+    PyObject *batch = Py_SIZE(found) ? Py_BuildValue("KO", (unsigned long long)mark, found) : NULL;
+    if (batch != NULL) {
+        PyList_Append(batches, batch);
+        Py_DECREF(batch);
+    }
+    Py_DECREF(found);
+}
+
+static PyObject *gather(PyObject *module, PyObject *const *holders, Py_ssize_t count) {
+    PyObject *batches = PyList_New(0), *rest = batches ? PyList_New(0) : NULL;
+    for (Py_ssize_t at = 0; at < count && !PyErr_Occurred(); at++) {
+        PyObject *holder = holders[at];
+        int is_whole = PyDict_CheckExact(holder) || PyTuple_CheckExact(holder);
+        int is_large = (is_whole || PyList_CheckExact(holder)) && PyObject_Size(holder) >= LARGE;
+        PyObject *found = is_large ? PyList_New(0) : rest;
+        if (found == NULL) {
+            break;
+        }
+        visit_attribute(holder, found);
+        if (!(is_whole || PyFunction_Check(holder) || PyType_Check(holder) ||
+              PyModule_Check(holder)) &&
+            PyObject_IS_GC(holder)) {
+            visitproc visit = PyList_Check(holder) ? visit_item : visit_attribute;
+            Py_TYPE(holder)->tp_traverse(holder, visit, found);
+        }
+        if (is_large) {
+            add_batch(batches, found);
+        }
+    }
+    if (rest != NULL) {
+        add_batch(batches, rest);
+    }
+    if (PyErr_Occurred()) {
+        Py_CLEAR(batches);
+    }
+    return batches;
+}
+
+static PyObject *is_interned(PyObject *module, PyObject *value) {
+    return PyBool_FromLong(PyUnicode_CheckExact(value) && PyUnicode_CHECK_INTERNED(value));
+}
+
+static PyMethodDef functions[] = {
+    {"install", install, METH_VARARGS},
+    {"is_one", is_one, METH_O},
+    {"gather", (PyCFunction)gather, METH_FASTCALL},
+    {"is_interned", is_interned, METH_O},
+    {NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.values._identity", NULL, -1,
+                                 functions};
+
+PyMODINIT_FUNC PyInit__identity(void) {
+    PyDateTime_IMPORT;
+    FILE_NAME = PyDateTimeAPI ? PyUnicode_InternFromString("__file__") : NULL;
+    return FILE_NAME ? PyModule_Create(&definition) : NULL;
+}

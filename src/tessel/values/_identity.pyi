@@ -1,0 +1,23 @@
+from collections.abc import Callable, Mapping
+from typing import Any
+
+def install(
+    has_copies: Mapping[type, bool],
+    is_users: Mapping[str, bool],
+    check_pair: Callable[[Any, Any], None],
+    check_id: Callable[[Any], None],
+    *functions: object,
+) -> None:
+    """Have `id`, `is_` and `is_not` call a check if a user's file gives them such a class."""
+
+def is_one(pair: object, /) -> bool:
+    """Do as `is_` then does."""
+
+def gather(*holders: object) -> list[tuple[int, list[Any]]]:
+    """Return the strings, dates and tuples of atoms that these are or hold, in batches.
+
+    Only tuples are searched in depth. A large container has a batch to itself. Each batch comes
+    with a hash of its addresses.
+    """
+
+def is_interned(value: object, /) -> bool: ...

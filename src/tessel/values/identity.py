@@ -1,0 +1,144 @@
+"""Refusing the user's `is` and `id` where a copy of an immutable value could change their answer.
+
+Two equal values may be one object line by line if such a value has come from another process. One
+object may be two if it has taken a copy's place on its contents alone; see `originals`.
+"""
+
+import datetime
+import decimal
+import enum
+import fractions
+import operator
+import pathlib
+from collections.abc import Callable, Iterator, Sequence
+from types import CodeType
+from typing import Any
+
+from tessel.cpython.splicing import with_hook_for_is
+from tessel.values import _identity, after_import, errors, hooks
+from tessel.values.by_class import ByClass
+from tessel.values.modules import is_user_file
+
+_ATOMS = str, bytes, int, float
+_COPIED = (
+    *(*_ATOMS, complex, tuple, frozenset, range, slice, decimal.Decimal, fractions.Fraction),
+    *(datetime.date, datetime.time, datetime.timedelta, datetime.tzinfo, pathlib.PurePath),
+)
+_MOST_HASHES = 2**17
+
+
+class _Seen:
+    """Values, by their hashes. Once there are too many to keep, it has all."""
+
+    def __init__(self) -> None:
+        self.hashes: set[int] = set()
+
+    def add(self, values: Sequence[Any]) -> None:
+        for start in range(0, len(values), _MOST_HASHES):
+            if len(self.hashes) <= _MOST_HASHES:
+                self.hashes.update(map(hash, values[start : start + _MOST_HASHES]))
+
+    def __contains__(self, value: Any) -> bool:
+        return len(self.hashes) > _MOST_HASHES or hash(value) in self.hashes
+
+
+class _Hook:
+    __contains__ = staticmethod(_identity.is_one)
+
+    def __reduce__(self) -> str:
+        return "HOOK"
+
+
+class _UsersFiles(dict[str, bool]):
+    def __missing__(self, file: str) -> bool:
+        self[file] = False  # Finding out may call `id`.
+        self[file] = is_user_file(file)
+        return self[file]
+
+
+HOOK = _Hook()
+arrived, merged = _Seen(), _Seen()  #: In the script: decoded atoms, and what stands for copies.
+#: Whether all of these atoms may have come from another process. A worker looks in its call.
+have_arrived: Callable[[list[Any]], bool] = lambda atoms: (  # noqa: E731
+    bool(arrived.hashes) and all(atom in arrived for atom in atoms)
+)
+refusal: Callable[[str], BaseException] = errors.misuse  #: One that stands if it is caught.
+identified: dict[int, Any] = {}  #: The doubtful values whose `id` was taken, by their contents.
+
+
+def watch(code: CodeType) -> CodeType:
+    """Return code whose own uses of `is` are checked."""
+    return with_hook_for_is(code, HOOK)
+
+
+def for_worker(code: CodeType) -> CodeType:
+    """Do the same for inner code too, and let Numba have it as it was."""
+    inner = [for_worker(each) if type(each) is CodeType else each for each in code.co_consts]
+    is_same = all(map(operator.is_, inner, code.co_consts))
+    watched = watch(code if is_same else code.replace(co_consts=tuple(inner)))
+    if watched is not code:
+        hooks.unwatched[watched] = code
+        after_import.once("numba.core.bytecode", _show_originals)
+    return watched
+
+
+def _show_originals(module: Any) -> None:
+    code_of = module.get_code_object
+    module.get_code_object = lambda item: hooks.unwatched.get(code := code_of(item), code)
+
+
+def _has_copies(cls: type) -> bool:
+    is_numpys = cls.__module__.startswith("numpy") and hasattr(cls, "itemsize")
+    if is_numpys:
+        return cls.__hash__ is not None
+    return issubclass(cls, _COPIED) and not issubclass(cls, bool | enum.Enum)
+
+
+_is_copied = ByClass(_has_copies)
+
+
+def _are_alike(first: Any, second: Any) -> bool:
+    if first is second or type(first) is not type(second) or not _is_copied[type(first)]:
+        return first is second
+    if isinstance(first, tuple):
+        return len(first) == len(second) and all(map(_are_alike, first, second))
+    return bool(first == second)
+
+
+def _leaves(value: Any) -> Iterator[Any]:
+    if issubclass(type(value), tuple):
+        for item in value:
+            yield from _leaves(item)
+    else:
+        yield value
+
+
+def _may_be_copy(value: Any) -> bool:
+    return have_arrived([leaf for leaf in _leaves(value) if type(leaf) in _ATOMS and leaf == leaf])
+
+
+def _is_merged(value: Any) -> bool:
+    batches = merged.hashes and _identity.gather(value)
+    return bool(batches and batches[-1][1][-1] is value and value in merged)
+
+
+def _check_pair(first: Any, second: Any) -> None:
+    if _is_merged(first) if first is second else _are_alike(first, second) and _may_be_copy(first):
+        raise refusal(
+            f"this line tests the identity of equal values of type {type(first).__name__}, and such"
+            " a value has been copied between processes. Compare them with == instead of `is` or"
+            " `id`, or use None, an Enum or object() as a sentinel"
+        )
+
+
+def _check_id(value: Any) -> None:
+    if _may_be_copy(value):
+        leaves = (leaf if _is_copied[type(leaf)] else id(leaf) for leaf in _leaves(value))
+        if (key := hash((type(value), *leaves))) in identified:
+            _check_pair(identified[key], value)
+        identified[key] = value
+
+
+_identity.install(
+    _is_copied, _UsersFiles(), _check_pair, _check_id, id, operator.is_, operator.is_not
+)

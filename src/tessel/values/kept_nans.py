@@ -1,0 +1,49 @@
+"""A NaN in a cache's entry is one object, whichever processes make that entry; see `immutables`."""
+
+import contextlib
+from collections.abc import Callable
+from typing import Any
+
+from tessel.cpython.instances import own_dict
+from tessel.values import codec, hooks, immutables
+from tessel.values._walker import is_flat
+from tessel.values.encoder import Encoder
+from tessel.values.members import stop_at_pending
+
+
+def name(result: Any, describe: Callable[[], Any]) -> Any:
+    """Return a new entry's result. `describe` gives what every process knows that entry by."""
+    if is_flat((result,)) or is_flat(result) or codec.is_bare([result]):
+        return result
+    encoder, twins = Encoder(stop_at_pending), {}
+    with contextlib.suppress(Exception):  # A cache may keep anything.
+        encoder.node(result)
+    if encoder.unnamed:
+        with contextlib.suppress(Exception):
+            origin = codec.fingerprint(describe(), stop_at_pending)
+            twins = immutables.give_again(encoder.unnamed, origin)
+    for holder in encoder.objects if twins else ():
+        _swap_inside(holder, twins)
+    return _swapped(result, twins) if twins else result
+
+
+def _swap_inside(holder: Any, twins: dict[int, Any]) -> None:
+    if issubclass(type(holder), list):
+        table, pairs = holder, [*enumerate(holder)]
+    else:
+        table = holder if issubclass(type(holder), dict) else own_dict(holder) or {}
+        pairs = [*table.items()]
+    for key, item in pairs:
+        if (twin := _swapped(item, twins)) is not item:
+            table[key] = twin
+
+
+def _swapped(value: Any, twins: dict[int, Any]) -> Any:
+    if (cls := type(value)) is tuple or (issubclass(cls, tuple) and hasattr(cls, "_make")):
+        items = [_swapped(item, twins) for item in value]
+        if any(new is not old for new, old in zip(items, value, strict=True)):
+            return tuple.__new__(cls, items)
+    return twins.get(id(value), value)
+
+
+hooks.name_kept_nans = name

@@ -1,0 +1,249 @@
+"""Giving the script its own strings, tuples and dates back, in place of a result's copies.
+
+Line by line, every call returns the very same constant, global or argument, and a pickle stores it
+once. So the script keeps what each call was given until the outputs are synced or dropped, and
+swaps each equal copy for that. A worker marks the exceptions; see `literals`.
+"""
+
+import contextvars
+import datetime
+import functools
+import marshal
+import sys
+from collections.abc import Collection, Iterable, Sequence
+from typing import Any, NamedTuple, TypeVar
+
+from tessel.values import hooks, identity, literals, nodes
+from tessel.values._identity import gather
+from tessel.values.literals import key_of
+from tessel.values.nodes import ATOM_TUPLE, ATOMS, IMPORTED
+
+T = TypeVar("T")
+_MOST_VERSIONS, _MOST_BATCHES, _MOST_INHERITED, _MIN_SWEPT = 2**16, 256, 32, 4096
+_DATES = {
+    (IMPORTED, "datetime", cls.__name__): cls
+    for cls in (datetime.date, datetime.datetime, datetime.timedelta)
+}
+_NAMES = IMPORTED, nodes.DEFINED, nodes.SEEN
+_SWAPPED = frozenset({str, tuple, list, dict})
+
+
+class Batch:
+    """Values that a call, or its code, was given."""
+
+    def __init__(self, values: list[Any]) -> None:
+        self.values = values
+
+    @functools.cached_property
+    def by_key(self) -> tuple[dict[Any, Any], set[Any]]:
+        """The first with each content, and the contents that several have."""
+        firsts: dict[Any, Any] = {}
+        pairs = zip(map(key_of, self.values), self.values, strict=True)
+        return firsts, {key for key, each in pairs if firsts.setdefault(key, each) is not each}
+
+
+class _Pool(dict[Any, Any]):
+    """By content, the script's objects for values that a version on the cluster may hold."""
+
+    __hash__, __eq__ = object.__hash__, object.__eq__  # type: ignore[assignment]
+    _sweep_at = _MIN_SWEPT
+
+    def add(self, key: Any, value: Any) -> Any:
+        if len(self) > self._sweep_at:
+            for unheld in [each for each in self if sys.getrefcount(self[each]) <= 2]:
+                del self[unheld]
+            self._sweep_at = max(_MIN_SWEPT, 2 * len(self))
+        return self.setdefault(key, value)
+
+
+class Given(NamedTuple):
+    """Where the values in a version can have come from."""
+
+    batches: tuple[Batch, ...] = ()
+    pools: tuple[_Pool, ...] = ()  #: Of the versions that it was made from.
+    inputs: tuple[tuple[_Pool, ...], ...] = ()  #: The same for each input, its own first.
+    is_checked: bool = False  #: Whether the worker marks all that only equals what it was given.
+    is_result: bool = True
+    is_loose: bool = False  #: Whether it may hold values from its pools with no mark.
+    own: _Pool | None = None  #: Once a call reads it.
+
+
+_rest = _Pool()  # Of all versions past the most that are kept.
+UNKNOWN = Given(pools=(_rest,), is_loose=True, own=_rest)
+by_version: dict[int, Given] = {}
+_batches: dict[int, Batch] = {}  # By the hash of their addresses.
+
+
+def note_call(
+    ticket: int,
+    code: Batch,
+    holders: Iterable[Any],
+    inputs: Collection[int] = (),
+    results: int = 1,
+    writes: Sequence[Any] = (),
+    is_checked: bool = True,
+) -> None:
+    """`holders` are its arguments, and all the objects in those."""
+    batches = [*map(_batch, gather(*holders)), code]
+    sources = [*map(_read, inputs)]
+    if sources:
+        theirs = tuple((each.own, *each.pools) for each in sources if each.own is not None)
+        inherited = _few([b for each in sources for b in each.batches if b not in batches])
+        pools = _few([pool for each in theirs for pool in each])
+        given = Given((*batches, *inherited), pools, theirs)
+    else:
+        given = Given(tuple(batches), (), (), is_checked)
+    if len(by_version) > _MOST_VERSIONS:
+        for batch in given.batches:
+            _spill(batch)
+        return
+    for version in range(ticket + 1, ticket + 1 + results + len(writes)):
+        if version == ticket + 1 + results:
+            written = [each for each in writes if type(each) is int]
+            pairs = zip(inputs, sources, strict=True)
+            is_loose = any(s.is_loose or (s.is_result and v not in written) for v, s in pairs)
+            given = Given(given.batches, given.pools, (), False, False, is_loose)
+        by_version[version] = given
+
+
+def note_put(version: int, holders: Iterable[Any]) -> None:
+    by_version[version] = Given(tuple(map(_batch, gather(*holders))))
+
+
+def _batch(gathered: tuple[int, list[Any]]) -> Batch:
+    mark, values = gathered
+    if mark not in _batches:
+        if len(_batches) > _MOST_BATCHES:
+            _batches.clear()
+        _batches[mark] = Batch(values)
+    return _batches[mark]
+
+
+@functools.lru_cache(maxsize=2 * _MOST_INHERITED)
+def _spill(batch: Batch) -> None:
+    for value in batch.values:
+        _rest.add(key_of(value), value)
+
+
+def _read(version: int) -> Given:
+    if (given := by_version.get(version, UNKNOWN)).own is None:
+        given = by_version[version] = Given(*given[:-1], _Pool())
+    return given
+
+
+def _few(items: list[T]) -> tuple[T, ...]:
+    """Keep the nearest and the farthest, so that a chain's links do not add up."""
+    distinct, half = tuple(dict.fromkeys(items)), _MOST_INHERITED // 2
+    return distinct[:half] + distinct[half:][-half:]
+
+
+class _Swapper:
+    """For the tree of one version."""
+
+    def __init__(self, given: Given, note: bytes = b"") -> None:
+        self._given = given
+        self._passed: dict[bytes, int] = marshal.loads(note) if note else {}
+        self._made: dict[Any, Any] = {}
+        self._sure: list[Any] = []
+        self._is_plain = True
+
+    def whole(self, items: Sequence[Any]) -> Any:
+        items = self._node(items)
+        if not self._is_plain:  # The worker may not have seen all that is in it.
+            identity.merged.add(self._sure)
+        if (own := self._given.own) is not None:
+            for pair in self._made.items():
+                own.add(*pair)
+        return items
+
+    def _node(self, node: Any) -> Any:
+        if (cls := type(node)) is list:
+            if _SWAPPED.isdisjoint(map(type, node)):
+                identity.arrived.add(node)
+                return node
+            return [*map(self._node, node)]
+        if cls is dict:
+            return dict(zip(self._node([*node]), self._node([*node.values()]), strict=True))
+        if cls is not tuple:
+            return self._value(node)
+        match node:
+            case (nodes.CONSTANT, literals.OWN, [copy]):
+                return self._tagged(copy, lambda value: value)
+        return self._tagged(node, self._swap)
+
+    def _tagged(self, node: Any, swap: Any) -> Any:
+        """A node for a tuple of atoms gives whatever it holds."""
+        match node:
+            case str():
+                identity.arrived.add((node,))
+                return swap(node)
+            case (nodes.ATOM_TUPLE, tuple(items)):
+                return ATOM_TUPLE, swap(tuple(self._node([*items])))
+            case (nodes.TUPLE, list(items)):
+                items = self._node(items)
+                if all(
+                    type(e) in ATOMS or (type(e) is tuple and e[0] == ATOM_TUPLE) for e in items
+                ):
+                    plain = tuple(each[1] if type(each) is tuple else each for each in items)
+                    return ATOM_TUPLE, swap(plain) if literals.is_literal(plain) else plain
+                return nodes.TUPLE, items
+            case (nodes.CONSTANT, (nodes.IMPORTED, "datetime", _) as maker, list(items)) if (
+                maker in _DATES and ATOMS.issuperset(map(type, items))
+            ):
+                return ATOM_TUPLE, swap(_DATES[maker](*items))
+            case (tag, *_) if type(tag) is str or tag in _NAMES:
+                return node
+            case (nodes.OBJECT | nodes.CONSTANT | nodes.FROZENSET, *_):
+                self._is_plain = False
+        return tuple(each if type(each) is int else self._node(each) for each in node)
+
+    def _value(self, atom: Any) -> Any:
+        identity.arrived.add((atom,))
+        is_followed = type(atom) is str and (len(atom) > 1 or atom > "\xff")
+        return self._swap(atom) if is_followed else atom
+
+    def _swap(self, copy: Any) -> Any:
+        given, key = self._given, key_of(copy)
+        found, is_sure = None, given.is_checked
+        for batch in given.batches:
+            firsts, ambiguous = batch.by_key
+            if key in firsts:
+                found = firsts[key] if found is None else found
+                is_sure = is_sure and found is firsts[key] and key not in ambiguous
+        if found is None:
+            is_sure, pools = False, given.pools if given.is_loose else ()
+            if self._passed.get(key, len(given.inputs)) < len(given.inputs):
+                pools = given.inputs[self._passed[key]]
+            if not (pools or (given.own and key in given.own)):
+                if given.own is not None:
+                    self._made.setdefault(key, copy)
+                return copy
+            pools = pools if given.own is None else (*pools, given.own)
+            found = next((pool[key] for pool in pools if key in pool), copy)
+            for pool in pools:
+                pool.add(key, found)
+        if is_sure:
+            self._sure.append(found)
+        else:
+            identity.merged.add((found,))
+        return found
+
+
+_NOTHING = Given()
+decoding: contextvars.ContextVar[Given] = contextvars.ContextVar("decoding")
+
+
+def restored(items: list[Any], note: bytes = b"") -> list[Any]:
+    """Return the nodes that marshal has loaded, with the originals of `decoding` in them."""
+    if hooks.in_worker:
+        return items
+    identity.arrived.add((None,))
+    return _Swapper(decoding.get(_NOTHING), note).whole(items)  # type: ignore[no-any-return]
+
+
+def each_restored(items: list[Any], versions: Sequence[int]) -> list[Any]:
+    """Do the same for the one node of each of these versions."""
+    if not versions or _SWAPPED.isdisjoint(map(type, items)):
+        return restored(items)
+    pairs = zip(items, versions, strict=True)
+    return [_Swapper(by_version.get(version, UNKNOWN)).whole([item])[0] for item, version in pairs]
