@@ -20,22 +20,42 @@ An output that is handed on is not encoded. At first the call that stored it nam
 in other units, "gave a different result". Such outputs are now searched within 2% of the time. That mends a small state, and not a
 growing list (`remade_chain_renames_nans`).
 
+A NaN in a cache or a `cached_property` is named after its entry as that is made. A process that has read it first puts that object into its own entry.
+
 ## Strings, tuples and dates
 
-If the user's code pickles or uses `is`, a call marks those that it holds twice or that are globals. A result marks those that came
-from the call, and names those that the task made.
+These were followed only if the user's text showed a pickle or `is`, and only in 256 parts. So a guess decided an answer.
 
-That is not done for all scripts. The search is in Python, and about doubles the cost of a short call. A memo in `_marshal.c` would be cheap,
-but `marshal`'s references count from the start of the stream, and tables are spliced into streams. Worse, a task's own literal *is* the one
-in an input that was handed on, and is not in one that was stored. So the bytes of nearly any chain of dicts would depend on where units end.
-A complete rule has to make decoded literals the code's own first.
+| Option | Verdict |
+| --- | --- |
+| Merge all equal values as they are decoded | A pickle of `[label(245), label(245)]` was right, and would become wrong. |
+| Mark values by reference counts, or as interned | Those depend on the collector and on what a worker has done. A remade result must have the same bytes. |
+| Name what tasks make | Removed. A library's constant keeps its first name in an input that is handed on, and not in a stored one. |
+| Notes in tickets | Nearly every call would need one, and they would still depend on where units end. |
+| **The script swaps by content, and workers note the exceptions** | Chosen. Most results keep their bytes. |
 
-So `equal_strings_pickle_differently` stays, and is no proven limit. The language lets equal immutable values be merged. It does not let one
-be split, and a worker could see that.
+The script keeps each call's constants, globals and arguments until its outputs are dropped, and puts them in place of equal copies.
+A call with no inputs marks what only equals one. A call with inputs lists what its result has in common with them, by content, so
+hand-on changes no byte. The script keeps one object for each such value and input.
+
+## `is` and `id`
+
+Numbers are not followed, and a match by content can be wrong. So the user's `is`, `id` and `operator.is_` are checked as they run.
+They refuse two equal values if such a value has travelled, and one object that was matched by content alone. That also refuses some
+tests that were right, such as `results[0] is results[1]` for equal tuples that each call made.
+
+The check is spliced into bytecode. Rewriting the source for workers would have changed fingerprints, and missed functions that have none.
+
+## What is left
+
+- Pickles' bytes, where a call with inputs computes an equal of what it was given, is given two equals, or returns a new value twice.
+  Also tuples that hold more than atoms, and the insides of libraries' objects in futures. Past 65,536 live versions, all equals are merged.
+- A cached NaN is taken for its successor after an eviction, and for that of an owner with equal attributes.
+- `is` in code that has no gate, such as a plain prompt.
 
 ## Cost
 
-Seconds, in three alternating runs on a busy machine.
+Naming NaNs: seconds, in three alternating runs on a busy machine.
 
 | | Before | Now | Now, if the script uses `is` |
 | --- | --- | --- | --- |

@@ -168,10 +168,10 @@ class PackedTask:
         ) -> int:
             nonlocal heavy_calls
             before()
-            if literals.marks_calls and not program.is_current():
+            if hooks.marks_calls and not program.is_current():
                 program.select(program.refresh())  # It notes the globals.
             is_current = program.is_current
-            if literals.marks_calls and literals.marks_for_call(args, kwargs):
+            if hooks.marks_calls and literals.marks_for_call(args, kwargs):
                 pass  # Only handlers can keep those shared.
             elif may_be_bare and not kwargs and is_flat(args):
                 # A first call must look like any other, or it would be new wherever it moved.
@@ -232,7 +232,7 @@ class PackedTask:
             found, refer, met = program.reach, self.packer.refer, [*args, *kwargs.values()]
             if keyed := found.dynamic and caches.keyed_by_objects(found.dynamic.values()):
                 refer = functools.partial(_noting, met, refer)
-            marks = literals.marks_for_call(args, kwargs) if literals.marks_calls else _EMPTY
+            marks = literals.marks_for_call(args, kwargs) if hooks.marks_calls else _EMPTY
             encoder = TableEncoder(refer, skips_containers)
             bound = starmap(definitions.read, found.dynamic.values()) if found.dynamic else ()
             try:

@@ -11,7 +11,7 @@ import fractions
 import operator
 import pathlib
 from collections.abc import Callable, Iterator, Sequence
-from types import CodeType
+from types import CodeType, FrameType
 from typing import Any
 
 from tessel.cpython.splicing import with_hook_for_is
@@ -80,6 +80,16 @@ def for_worker(code: CodeType) -> CodeType:
         hooks.unwatched[watched] = code
         after_import.once("numba.core.bytecode", _show_originals)
     return watched
+
+
+def before_exec(code: object, caller: FrameType) -> None:
+    """A task's own text runs as it is, so nothing would check its `is`."""
+    is_users = is_user_file(caller.f_code.co_filename)
+    if is_users and type(code) is CodeType and for_worker(code) is not code:
+        raise refusal(
+            "the task gives `eval` or `exec` a text that compares values with `is`, and they"
+            " may be copies. Use ==, or move that test into a function"
+        )
 
 
 def _show_originals(module: Any) -> None:

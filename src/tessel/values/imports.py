@@ -19,7 +19,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from tessel.values import setup
+from tessel.values import identity, setup
 from tessel.values.modules import is_user_file, is_user_module
 
 #: For each module's name, its file's path and contents. A package without code has no contents.
@@ -121,7 +121,7 @@ class Finder:
 
     def exec_module(self, module: ModuleType) -> None:
         file, data = self.files[module.__name__]
-        exec(compile(data, file, "exec", dont_inherit=True), vars(module))
+        exec(identity.for_worker(compile(data, file, "exec", dont_inherit=True)), vars(module))
 
 
 def _is_file(module: ModuleType) -> bool:

@@ -9,7 +9,6 @@ If the user's code has `is`, a call marks what it holds twice, and what is a glo
 a task answer where `identity` would refuse.
 """
 
-import ast
 import contextlib
 import datetime
 import itertools
@@ -22,7 +21,7 @@ import numpy as np
 from xxhash import xxh3_128_digest
 
 from tessel.cpython.instances import own_dict
-from tessel.values import immutables
+from tessel.values import hooks, immutables
 from tessel.values._identity import gather, is_interned
 from tessel.values._marshal import dumps
 from tessel.values.modules import is_user_class
@@ -39,23 +38,7 @@ _globals: dict[bytes, Any] = {}
 _returned: dict[int, Any] = {}  # Earlier calls' arguments, which a library's cache may give again.
 ties: dict[tuple[bytes, int], Any] = {}  #: What the running call holds twice.
 singled_out: dict[int, "Constant"] = {}  #: By id, for the encoder.
-marks_calls = False
 are_plain = {list, dict, np.ndarray}.issuperset  #: Other classes may hide what they hold.
-
-
-def tests_identity(tree: ast.Module) -> bool:
-    def is_value(node: ast.expr) -> bool:
-        match node:
-            case ast.Constant() | ast.Call(ast.Name("type")):
-                return False
-        return True
-
-    return any(
-        isinstance(node, ast.Compare)
-        and isinstance(node.ops[0], ast.Is | ast.IsNot)
-        and all(map(is_value, [node.left, *node.comparators]))
-        for node in ast.walk(tree)
-    )
 
 
 class Constant(NamedTuple):
@@ -94,7 +77,7 @@ def marks_for_call(args: Any, kwargs: dict[str, Any]) -> dict[int, Constant]:
 
 
 def marks_for_global(value: Any) -> dict[int, Constant]:
-    found = _inside([value]) if marks_calls else ()
+    found = _inside([value]) if hooks.marks_calls else ()
     return {id(each): Constant(original) for each in found if original(each) is each}
 
 

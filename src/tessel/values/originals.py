@@ -68,7 +68,9 @@ class Given(NamedTuple):
     own: _Pool | None = None  #: Once a call reads it.
 
 
-_rest = _Pool()  # Of all versions past the most that are kept.
+_rest = _Pool()  # Of all versions and batches past the most that are kept.
+_spilled = Batch([])
+_spilled.by_key = _rest, set()
 UNKNOWN = Given(pools=(_rest,), is_loose=True, own=_rest)
 by_version: dict[int, Given] = {}
 _batches: dict[int, Batch] = {}  # By the hash of their addresses.
@@ -88,7 +90,12 @@ def note_call(
     sources = [*map(_read, inputs)]
     if sources:
         theirs = tuple((each.own, *each.pools) for each in sources if each.own is not None)
-        inherited = _few([b for each in sources for b in each.batches if b not in batches])
+        found = [b for each in sources for b in each.batches if b not in batches]
+        inherited = _few(found)
+        if left_out := [batch for batch in found if batch not in inherited]:
+            inherited = (*inherited, _spilled)
+        for batch in left_out:
+            _spill(batch)
         pools = _few([pool for each in theirs for pool in each])
         given = Given((*batches, *inherited), pools, theirs)
     else:

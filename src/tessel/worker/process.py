@@ -8,6 +8,7 @@ neither waits behind it.
 import ctypes
 import os
 import socket
+import sys
 import threading
 import time
 from dataclasses import dataclass, field
@@ -33,7 +34,7 @@ from tessel.protocol.work import (
     Work,
 )
 from tessel.system.gauge import Gauge
-from tessel.values import _audit, residue
+from tessel.values import _audit, identity, residue
 from tessel.worker import spawning
 from tessel.worker.executor import Executor
 from tessel.worker.files.read_once import READ_ONCE
@@ -58,7 +59,10 @@ class _Unit:
 
 
 def _on_event(gauge: Gauge, event: str, arguments: tuple[Any, ...]) -> None:
-    gauge.note_signal()
+    if event == "exec":
+        identity.before_exec(arguments[0], sys._getframe(1))
+    else:
+        gauge.note_signal()
 
 
 class Worker:
@@ -69,7 +73,7 @@ class Worker:
         self._executor = Executor(folder, gauge)
         self._screen_interrupts = ctypes.PyDLL(LIBRARY).tessel_screen_interrupts
         _audit.install(partial(_on_event, gauge))
-        for event in _SENDING:
+        for event in *_SENDING, "exec":
             _audit.want(event)
         self._outbox = str(outbox)
         LATE_WRITES.send = self._send

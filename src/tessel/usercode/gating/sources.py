@@ -13,7 +13,7 @@ from types import CodeType
 from typing import Any, TypeVar
 
 from tessel.usercode.gating.syntax import children, statements, walk
-from tessel.values import literals
+from tessel.values import hooks
 from tessel.values.modules import is_user_file
 
 #: By file name. Notebook cells, and files that the gate never loaded, come from `linecache`.
@@ -43,8 +43,23 @@ def set_text(file: str, text: str) -> None:
         linecache.cache.pop(file, None)
         for cached in _caches:
             cached.cache_clear()
-    if _IS.search(text) and literals.tests_identity(tree_of(file)):
-        literals.marks_calls = True
+    if _IS.search(text) and _tests_identity(tree_of(file)):
+        hooks.marks_calls = True
+
+
+def _tests_identity(tree: ast.Module) -> bool:
+    def is_value(node: ast.expr) -> bool:
+        match node:
+            case ast.Constant() | ast.Call(ast.Name("type")):
+                return False
+        return True
+
+    return any(
+        isinstance(node, ast.Compare)
+        and isinstance(node.ops[0], ast.Is | ast.IsNot)
+        and all(map(is_value, [node.left, *node.comparators]))
+        for node in ast.walk(tree)
+    )
 
 
 def text_of(file: str) -> str:
