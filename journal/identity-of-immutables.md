@@ -20,7 +20,8 @@ An output that is handed on is not encoded. At first the call that stored it nam
 in other units, "gave a different result". Such outputs are now searched within 2% of the time. That mends a small state, and not a
 growing list (`remade_chain_renames_nans`).
 
-A NaN in a cache or a `cached_property` is named after its entry as that is made. A process that has read it first puts that object into its own entry.
+A NaN in a cache is named after its entry as that is made. A process that has read it first puts that object into its own entry.
+That was tried for small caches and for properties too. It merged NaNs across evictions, and between owners with equal attributes, which had been right.
 
 ## Strings, tuples and dates
 
@@ -50,7 +51,7 @@ The check is spliced into bytecode. Rewriting the source for workers would have 
 
 - Pickles' bytes, where a call with inputs computes an equal of what it was given, is given two equals, or returns a new value twice.
   Also tuples that hold more than atoms, and the insides of libraries' objects in futures. Past 65,536 live versions, all equals are merged.
-- A cached NaN is taken for its successor after an eviction, and for that of an owner with equal attributes.
+- A NaN in a small cache, a property or a recursion's inner level is split. One in a large cache is taken for its successor after an eviction or `cache_clear`.
 - `is` in code that has no gate, such as a plain prompt.
 
 ## Cost

@@ -142,7 +142,9 @@ class Watched:
 
         def compute() -> Any:
             result = self._compute(*args, **kwargs)
-            return hooks.name_kept_nans(result, lambda: (key, arguments)) if key else result
+            # A small cache may have dropped the entry, and then this is another NaN.
+            stays = key and not ((args or kwargs) and before.maxsize in range(SMALL + 1))
+            return hooks.name_kept_nans(result, lambda: (key, arguments)) if stays else result
 
         try:
             if not (key and name):

@@ -50,16 +50,7 @@ def watch() -> None:
             return get(self, instance, owner)
         holder = _holder(type(instance), self.attrname)
         hooks.before_entry(variable := Variable(holder, name), instance)
-
-        def describe() -> Any:
-            kept = holders_of[type(instance)].values()
-            return holder, [item for item in dict_of(instance).items() if item[0] not in kept]
-
-        def compute() -> Any:
-            value = hooks.name_kept_nans(get(self, instance, owner), describe)
-            dict_of(instance)[self.attrname] = value
-            return value
-
+        compute = functools.partial(get, self, instance, owner)
         hooks.tell("filling", holder, name)
         try:
             value = dict_of(instance)[self.attrname] = hooks.make_entry(variable, compute, instance)

@@ -1,18 +1,28 @@
 #: Wrong answers
-#: Equal immutable values may be one object line by line and several here, or the reverse. That shows in `is`, `id` and
-#: a pickle's bytes, though not in what it holds. If your own code pickles or uses `is`, strings, dates and tuples of
-#: constants are followed, but only among the first 256 parts of a call or result, and not through libraries' objects,
-#: mutable globals or written arguments. A NaN is split only if a library or a cache keeps it, which also shows in a
-#: container's `in`, `count` and `==`. Compare values, and use `isnan`.
+#: Equal immutable values may be one object line by line and two here, or the reverse. A pickle's bytes can show that, though
+#: not what it holds: for values that tasks compute, two equal arguments, tuples that hold other objects, and the insides of
+#: libraries' objects. So can `is` at a plain prompt. A NaN is split if a library keeps it, or a `cached_property`, a
+#: recursion's inner level, or an `lru_cache` with arguments and at most 32 entries. In another cache it is taken for the
+#: one before an eviction or `cache_clear`.
+#: That also shows in a container's `in`, `count` and `==`. Compare values, and use `isnan`.
 #: Shows: another stdout: exit status 0
-"""A task computes a string, three others keep it, and a library stores them."""
+"""A small cache keeps a NaN. Three tasks keep a tuple of paths."""
 
 import functools
-import io
-
-import numpy as np
+import pickle
+from pathlib import Path
 
 from tessel import sync, task
+
+
+@functools.lru_cache(maxsize=1)
+def defaults(kind):
+    return {"fill": float("nan")}
+
+
+@task
+def fill(kind):
+    return defaults(kind)["fill"]
 
 
 @task
@@ -20,21 +30,6 @@ def wrap(item):
     return [item]
 
 
-@task
-def label(number):
-    return f"ssp{number}"
-
-
-@functools.cache
-def defaults():
-    return {"fill": float("nan")}
-
-
-@task
-def fill():
-    return defaults()["fill"]
-
-
-name, file = label(245), io.BytesIO()
-np.save(file, {"names": sync([wrap(name) for _ in range(3)])})
-print(file.tell(), len(set(sync([fill() for _ in range(3)]))))
+folders = Path("input"), Path("output")
+print(len(set(sync([fill(0) for _ in range(4)]))))
+print(len(pickle.dumps(sync([wrap(folders) for _ in range(3)]))))

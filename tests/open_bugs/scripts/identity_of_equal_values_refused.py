@@ -1,0 +1,17 @@
+#: Correct scripts that are refused
+#: `is` or `id` on equal numbers, strings, tuples, dates or paths, if such a value has been copied between processes.
+#: Use `==`, or an `Enum` or `object()` as a sentinel.
+#: Shows: tests the identity of equal values
+"""A number serves as a sentinel."""
+
+from tessel import task
+
+MISSING = -999.0
+
+
+@task
+def is_gap(value):
+    return value is MISSING
+
+
+print(is_gap(MISSING))
