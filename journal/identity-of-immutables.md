@@ -50,7 +50,10 @@ The check is spliced into bytecode. Rewriting the source for workers would have 
 ## What is left
 
 - Pickles' bytes, where a call with inputs computes an equal of what it was given, is given two equals, or returns a new value twice.
-  Also tuples that hold more than atoms, and the insides of libraries' objects in futures. Past 65,536 live versions, all equals are merged.
+  Also libraries' constants, and the insides of their objects in futures. Past 65,536 live versions, all equals are merged.
+  The design calls this kind harmless, and leaves libraries' own constants. A model-run review accepted these on that ground, with no pair
+  (`computed_values_pickle_differently`). The rest are wrong answers (`equal_strings_pickle_differently`).
+- A tuple that holds more than atoms is not swapped.
 - A NaN in a small cache, a property or a recursion's inner level is split. One in a large cache is taken for its successor after an eviction or `cache_clear`.
 - `is` in code that has no gate, such as a plain prompt.
 
@@ -65,3 +68,13 @@ Naming NaNs: seconds, in three alternating runs on a busy machine.
 | 20 calls with a list of 10,000 distinct NaNs | 0.04, 0.05, 0.05 | 0.97, 0.77, 1.21 | 0.78, 1.14, 1.37 |
 
 Such a list is no longer a table, so each call encodes and decodes its NaNs one by one. Arrays and `np.nan` cost nothing more.
+
+Swapping: the script's CPU seconds, in only one run of each on an overloaded machine. Workers' time was not measured.
+
+| | Before | Now |
+| --- | --- | --- |
+| 10,000 empty calls | 0.44 | 0.30 |
+| A chain of 2,000 small dicts | 0.16 | 0.19 |
+| 20 calls of 50 ms that return a dict | 0.029 | 0.023 |
+| 5 calls that return their 10,000 strings | 0.024 | 0.138 |
+| One result of 20,000 tuples | 0.08 | 0.19 |

@@ -1,10 +1,8 @@
 #: Wrong answers
-#: Equal immutable values may be one object line by line and two here, or the reverse. A pickle's bytes can show that, though
-#: not what it holds: for values that tasks compute, two equal arguments, tuples that hold other objects, and the insides of
-#: libraries' objects. So can `is` at a plain prompt. A NaN is split if a library keeps it, or a `cached_property`, a
-#: recursion's inner level, or an `lru_cache` with arguments and at most 32 entries. In another cache it is taken for the
-#: one before an eviction or `cache_clear`.
-#: That also shows in a container's `in`, `count` and `==`. Compare values, and use `isnan`.
+#: A NaN object is split if a `cached_property` keeps it, or a recursion's inner level, or an `lru_cache` with arguments and
+#: at most 32 entries. In another cache it is taken for the one before an eviction or `cache_clear`. That shows in a
+#: container's `in`, `count` and `==`. A tuple that holds more than numbers and strings comes back as a copy, which shows in
+#: a pickle's bytes. At a plain prompt, `is` on equal values can be wrong. Compare values, and use `isnan`.
 #: Shows: another stdout: exit status 0
 """A small cache keeps a NaN. Three tasks keep a tuple of paths."""
 
