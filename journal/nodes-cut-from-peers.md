@@ -24,7 +24,18 @@ peers may be the ones that died, and a result can be 20 minutes of work.
 | 0.2.0 | 2% | 31 s |
 | With probes, two runs | 81%, 82% | 6 s, 11 s |
 
-A cluster that splits into groups which can each talk within themselves is no better off than before.
+**Groups that are cut from each other.** A peer of its own group cleared every suspect, so two racks hung for as long as their cut lasted, with no notice.
+
+| Option | Verdict |
+| --- | --- |
+| A suspect must reach most of its peers | Two equal racks both lose, and a sample of 800 nodes clears some of each side. Not built. |
+| Every node probes both ends of a broken link | 1,600 TLS handshakes at two nodes. Not built. |
+| **Up to 16 nodes do, and the end that more of them reach carries on** | Chosen. All others must then reach that side. |
+
+The first form chose its side in 25 s, and then still did only 53 tasks in 170 s of the simulator. Each value that only the other side held was waited for,
+60 s at a time. Such a node is now waited for once, as a dead one is.
 
 **Why the simulator missed it.** Its cuts lasted 15 s at most, and it asked for progress only after all
 faults had ended. Now a cut lasts 60 s, and something must get done in each 20 s of it.
+
+With eight real nodes in two racks, the longest wait was 89 s, and the job then ran at 96% of its pace (one run, on a busy machine).

@@ -17,6 +17,7 @@ from tessel.net.cluster import Cluster
 from tessel.protocol.heads import Member, Members, Presence, Standing
 from tessel.protocol.membership import Membership
 from tessel.protocol.sizes import parse_size
+from tests.support.commands import wait_until
 
 LOG_ENDS = [None, (2, 5), (2, 9), (3, 6)]
 
@@ -125,6 +126,19 @@ def test_a_caretaker_is_due_after_a_grace_and_again_when_members_change(monkeypa
     assert keepers.due({"job"}, changes=3) == []
     now += caretakers.ROUTINE_SECONDS
     assert keepers.due({"job"}, changes=3) == ["job"]
+
+
+def test_a_caretaker_that_a_signal_has_stopped_is_replaced(tmp_path, monkeypatch):
+    monkeypatch.setattr(caretakers, "GRACE_SECONDS", 0)
+    monkeypatch.setattr(caretakers, "RETRY_SECONDS", 0)
+    keepers = caretakers.Caretakers(Cluster(tmp_path))
+    keepers._command = ["sh", "-c", "kill -STOP $$"]
+    assert keepers.due({"job"}, changes=1) == ["job"]
+    keepers.start("job", changes=1)
+    try:
+        wait_until(lambda: keepers.due({"job"}, changes=1), "another pass")
+    finally:
+        keepers.close()
 
 
 @pytest.mark.parametrize(

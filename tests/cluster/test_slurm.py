@@ -158,6 +158,7 @@ def test_a_job_outlives_a_machine_and_is_requeued_onto_others(slurm, tmp_path):
     (tmp_path / "study.py").write_text(STUDY)
     (tmp_path / "job.sh").write_text(f"""#!/bin/sh -e
         export TESSEL_CLUSTER={folder} SRUN_CPUS_PER_TASK=1 SLURM_CPUS_PER_TASK=1
+        export SLURM_EXACT=1 SLURM_NTASKS_PER_GPU=1 SLURM_CPUS_PER_GPU=1
         {TESSEL} up --slurm
         {TESSEL} run --report report.json study.py > printed
         until [ -e lost ]; do sleep 0.05; done

@@ -38,6 +38,7 @@ def sshd(tmp_path, monkeypatch, request):
     server += getattr(request, "param", [])
     client = [f"Port {port}", f"IdentityFile {key}", "StrictHostKeyChecking accept-new"]
     client += [f"UserKnownHostsFile {tmp_path}/known", "LogLevel ERROR"]
+    client += ["Host elm\nRemoteCommand tmux attach"]
     aliases = MACHINES | {"dead": "127.0.0.5"}
     client += [f"Host {name}\nHostName {address}" for name, address in aliases.items()]
     client += [f"Host inner*\nHostName {MACHINES['elm']}\nProxyJump ash"]

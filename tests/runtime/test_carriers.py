@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 import socket
 
 import psutil
@@ -138,3 +139,24 @@ def test_processes_start_under_traffic_are_replaced_and_end_when_idle(pair, monk
                 await asyncio.sleep(0.1)
 
     asyncio.run(scenario())
+
+
+def test_the_orders_of_a_process_that_a_signal_has_stopped_come_back(pair, monkeypatch):
+    monkeypatch.setattr(carriers, "_WORTH_A_PROCESS_BYTES", 1)
+    monkeypatch.setattr(carriers, "_MOST_PROCESSES", 1)
+    monkeypatch.setattr(carriers, "LOOK_SECONDS", 0.01)
+
+    async def scenario():
+        async with pair, asyncio.timeout(120):
+            while not any(handle.is_ready for handle in pair.taker._processes):
+                await pair.take()
+            pair.taker._processes[0].process.send_signal(signal.SIGSTOP)
+            assert await pair.take() is None
+            assert await pair.take() == checksum(DATA)
+
+    try:
+        asyncio.run(scenario())
+    finally:
+        for handle in *pair.taker._processes, *pair.giver._processes:
+            handle.process.kill()
+            handle.process.wait()

@@ -10,6 +10,7 @@ from tessel.node import stopwatch, workers
 from tessel.node.stopwatch import Sampler
 from tessel.protocol.framing import append_frame
 from tessel.protocol.work import Work
+from tessel.system import stopped
 from tessel.values import report
 from tessel.worker import output
 from tests.promises.snippets import run
@@ -73,10 +74,10 @@ def test_a_worker_that_stays_stopped_is_replaced(cluster, tmp_path):
 
 
 def test_a_worker_that_runs_between_its_stops_is_not(monkeypatch):
-    monkeypatch.setattr(workers, "is_stopped", lambda pid: True)
-    monkeypatch.setattr(workers, "turns", lambda pid: os.urandom(16))
+    monkeypatch.setattr(stopped, "is_stopped", lambda pid: True)
+    monkeypatch.setattr(stopped, "_turns", lambda pid: os.urandom(16))
     worker = workers._Worker(0)
-    assert not any(worker.seems_stopped_for_good() for _ in range(100))
+    assert not any(worker.stopped.is_for_good(worker.pid) for _ in range(100))
 
 
 def test_printed_text_is_cut_to_what_marshal_takes(monkeypatch):

@@ -50,11 +50,13 @@ class Drops:
         else:
             self._queue.append(self._mark())
 
+    def is_scripts_thread(self) -> bool:
+        return threading.get_ident() in (self._caller, threading.main_thread().ident)
+
     def __enter__(self) -> None:
         """A thread waits for tasks. If it is the script's, what is dropped meanwhile counts too."""
-        thread = threading.get_ident()
-        if not self._is_shaken and thread in (self._caller, threading.main_thread().ident):
-            self._waits[thread] = mark = self._mark()
+        if not self._is_shaken and self.is_scripts_thread():
+            self._waits[threading.get_ident()] = mark = self._mark()
             self._queue.append(mark)
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:

@@ -28,6 +28,7 @@ from msgspec.structs import replace
 from tessel.client._batch import Batch
 from tessel.client.drops import Drops, take_all
 from tessel.client.lookahead import Lookahead
+from tessel.client.tidying import Tidying
 from tessel.launch.masters import Master
 from tessel.protocol import script as wire
 from tessel.protocol.files import LateWrite, Lend, Loan, Reclaim, Small, Stage, Staged
@@ -106,7 +107,7 @@ class Link(Batch):
 
         `on_progress(settled, reports)` is called on a background thread, with the fields of
         `Progress`. If it returns True, it will `settle` those tasks itself. `before_blocking()` is
-        called when the window is full, and may drop versions. `before_waiting` is told the last
+        called when room is short, and may drop versions. `before_waiting` is told the last
         version that a `fetch` or `wait` needs, if that has not settled. `layers_of` serves `tessel
         fetch`, on that thread too.
         """
@@ -127,6 +128,7 @@ class Link(Batch):
         self.on_dropped: list[Callable[[list[int]], None]] = []
         self._has_threads = False  # Of the user's.
         self.drops = Drops(lambda: self.next_ticket)
+        self.tidying = Tidying(before_blocking, self.drops.is_scripts_thread)
         self._untold: deque[list[int]] = deque()
         #: The script can no longer name this version or blob. Once each, never for a ticket, and
         #: only after the last `submit` that reads it. Safe in `__del__` and on any thread.
@@ -398,7 +400,7 @@ class Link(Batch):
         self.tell_dropped()
         if self._taken - self._released >= self._window:
             self._before_blocking()
-            with self.drops:
+            with self.drops, self.tidying:
                 self.flush()
                 self._wait(lambda: self._taken - self._released < self._window, for_window=True)
         self._flush_at = min(self._taken + _BATCH_BYTES, self._released + self._window)
@@ -414,10 +416,18 @@ class Link(Batch):
     def _wait(self, condition: Callable[[], bool], *, for_window: bool = False) -> None:
         if condition():
             return
+
+        def is_over() -> bool:
+            return self._stopped is not None or condition()
+
         self.on_wait(for_window)
         try:
-            with self._changed:
-                self._changed.wait_for(lambda: self._stopped is not None or condition())
+            while True:
+                with self._changed:
+                    self._changed.wait_for(lambda: is_over() or self.tidying.is_due())
+                    if is_over():
+                        break
+                self.tidying.run()
         finally:
             self.on_resume()
         if not condition():
@@ -518,7 +528,8 @@ class Link(Batch):
                 with self._changed:
                     self._on_ready(message)
                     self._ready = message
-            case wire.Cramped():
+            case wire.Cramped(is_full):
+                self.tidying.ask(is_urgent=is_full)
                 self.drops.give_way()
             case wire.Notice(text):
                 self.on_notice(text)

@@ -16,6 +16,7 @@ from tessel.core.graph import Graph
 from tessel.core.hosts import Halt
 from tessel.core.lineage import Lineage
 from tessel.core.step import Outbox
+from tessel.core.synced import Synced
 from tessel.core.tables import DONE, FAILED
 from tessel.core.undeclared.order import Order
 from tessel.protocol.nodes import Extent
@@ -61,6 +62,7 @@ class Deliveries:
         self._shelf, self._transfers = shelf, transfers
         self._order, self._dispatcher, self._outbox = order, dispatcher, outbox
         self.requests: list[_Request] = []
+        self.synced = Synced(graph, outbox)
         self._now = 0.0
         self._pulling: dict[int, float] = {}  # By extent: when it may be tried again.
         self._borrowed: dict[int, set[int]] = {}  # Extents on our disk, by request.
@@ -71,11 +73,13 @@ class Deliveries:
 
     def fetch(self, fetch: Fetch) -> None:
         self._lineage.may_revoke &= not fetch.optional
-        references = self._graph.versions.references
-        for version in () if fetch.passing else fetch.versions:
-            if version > 0:
-                references[version] += 1  # For good: a resumed script will ask for it again.
+        if not fetch.passing:
+            self.synced.keep(fetch.versions)
         self.requests.append(_Request(fetch))
+
+    def make_room(self) -> None:
+        in_use = {version for request in self.requests for version in request.fetch.versions}
+        self.synced.give_way(self._copies.live_bytes, in_use)
 
     def release(self, request: int) -> None:
         """Erase our copies of what a request needed, unless another needs them too."""
@@ -171,7 +175,7 @@ class Deliveries:
                 return
             if self._order.withholds(versions.producer[version]):
                 return
-            versions.references[version] += 1  # For good, as in `fetch`.
+            self.synced.keep([version])
             yield data[start : start + versions.size[version]]
 
     def _value(self, version: int, request: _Request) -> bytes | Region | Report | int | None:

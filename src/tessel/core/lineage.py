@@ -18,7 +18,7 @@ may have changed since, and only a new run goes through their earlier states aga
 """
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from tessel.core.columns import gather
@@ -224,7 +224,8 @@ class Lineage:
         if pack.asked or pack.unchecked:
             return True
         if self._copies.reachable(extent):  # Its holders are cut from the other nodes.
-            return waited < ABSENCE_SECONDS
+            holders = (h for each in extents.with_bases(extent) for h in self._copies.holders(each))
+            return self._is_awaited([h.member.name for h in holders if h.cut_off], now)
         if any(now - since < ABSENCE_SECONDS for since in pack.unreadable.values()):
             return True
         away = self._away(pack)
@@ -234,10 +235,12 @@ class Lineage:
             self._outbox.notify(
                 f"waiting for nodes that may hold a needed value: {', '.join(sorted(away)[:8])}"
             )
-        # A node is waited for once, however many values it had.
-        starts = [self._copies.awaited.setdefault(name, now) for name in away]
-        starts += [] if all_connected else [absence.since]
-        return waited < ABSENCE_SECONDS and any(now - start < ABSENCE_SECONDS for start in starts)
+        return (self._is_awaited(away, now) or not all_connected) and waited < ABSENCE_SECONDS
+
+    def _is_awaited(self, names: Iterable[str], now: float) -> bool:
+        """A node is waited for once, however many values it had."""
+        starts = [self._copies.awaited.setdefault(name, now) for name in names]
+        return any(now - start < ABSENCE_SECONDS for start in starts)
 
     def _away(self, pack: Pack) -> set[str]:
         return pack.away | self._copies.unseen if pack.inherited else pack.away

@@ -152,6 +152,7 @@ class Master:
         self._raised_at = 0  # The next task's number, when a failure was last raised in the script.
         self._progress = script.Progress(1, [], 0)
         self._appended_at = self._reported_at = self._ticked_at = self._cramped_at = now
+        self._was_full = False  # Since the script was last told of the room.
         self._setbacks = Setbacks()
 
     def on_script(self, message: script.ToMaster) -> None:
@@ -254,14 +255,17 @@ class Master:
                 elif message.missing and message.missing.pack not in self.copies.packs:
                     self._on_blob_out_of_reach(host)
                 elif message.missing:
-                    self._reach.suspect(host, self.now)
+                    source = self.copies.packs[message.missing.pack]
+                    self._reach.suspect(host, source.holders(message.missing.offset), self.now)
                 self.roster.refresh(host, self.now)
             case Lapsed():
                 self.adoptions.on_lapsed(host, message)
             case nodes.Stranded(pack):
                 self._on_stranded(pack)
-            case nodes.Probed(reached):
+            case nodes.Probed(reached, 0):
                 self._on_probed(host, reached)
+            case nodes.Probed(reached, number):
+                self._reach.splits.on_probed(number, reached=reached)
             case nodes.Sealed(pack):
                 self.dispatcher.backlog.on_sealed(host, pack)
                 self.writers.on_sealed(pack)
@@ -314,7 +318,8 @@ class Master:
             return
         self._ticked_at = self.now
         self.roster.tick(self.now, waiting=any(self.graph.unfinished))
-        self._reach.tick(self.now)
+        for host in self._reach.tick(self.now):
+            self.roster.refresh(host, self.now)
         self._laggards.tick(self.now)
         self.writers.tick(self.now)
         self.copies.tick(self.now)
@@ -322,7 +327,7 @@ class Master:
         self.dispatcher.space.tick()
         if self.dispatcher.space.tight and self.dispatcher.space.is_worth_shedding:
             self.resume.shed()
-            self._say_cramped()
+            self._say_cramped(is_full=False)
         if self.keeping:
             self.keeping.tick(self.now)
         fetched = (unit.fetched for unit in self.dispatcher.units.values())
@@ -413,7 +418,7 @@ class Master:
         pair = self.writers.pair(pack)
         self.writers.on_stranded(pack, self.now)
         for host in pair if all(host.alive for host in pair) else ():
-            self._reach.suspect(host, self.now)
+            self._reach.suspect(host, pair, self.now)
             self.roster.refresh(host, self.now)
         if any(other.low_on_space for other in self.copies.hosts.values()):
             self._on_full_disk("no node has room for a second copy", self.now)
@@ -422,6 +427,8 @@ class Master:
         was_cut_off = host.cut_off
         self._reach.on_probed(host, reached, self.now)
         self.roster.refresh(host, self.now)
+        if reached:
+            self.copies.awaited.pop(host.member.name, None)
         if host.cut_off and not was_cut_off:
             self.writers.spare(host)
             for pack in self.copies.packs_of(host):
@@ -436,13 +443,14 @@ class Master:
                 " from its TMPDIR."
             )
 
-    def _say_cramped(self) -> None:
+    def _say_cramped(self, *, is_full: bool) -> None:
+        self._was_full |= is_full
         if self.now - self._cramped_at >= _CRAMPED_SECONDS:
-            self._cramped_at = self.now
-            self.outbox.tell(script.Cramped())
+            self.outbox.tell(script.Cramped(self._was_full))
+            self._cramped_at, self._was_full = self.now, False
 
     def _on_full_disk(self, detail: str, sent_at: float) -> None:
-        self._say_cramped()
+        self._say_cramped(is_full=True)
         self.dispatcher.space.make_room()
         if self.graph.count > self._raised_at or self._setbacks.are_lasting:
             self.graph.last_raised.clear()
@@ -454,11 +462,14 @@ class Master:
             raise Halt(
                 f"the nodes' disks are full ({detail}), and nothing that could free space can run."
                 f" The job's values take {describe_largest(self.graph) or 'no room'}. A value is"
-                " kept while it may be read, or if the script has synced it. Make room or add"
-                " nodes, then run the same command to resume."
+                " kept while the script or a task may read it. Make room or add nodes, then run"
+                " the same command to resume."
             )
         if self._setbacks.are_lasting:
             self._reserve.give_way()
+        is_dire = self._setbacks.are_hopeless(self.dispatcher.units.values(), patience=1 / 3)
+        if is_dire or self.deliveries.synced.has_given_way:
+            self.deliveries.make_room()
 
     def _is_stuck(self, sent_at: float) -> bool:
         """Note a setback. Return whether they keep coming, with nothing done or under way."""

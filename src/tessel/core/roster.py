@@ -160,11 +160,12 @@ class Roster:
             self._processors.choose_again(hosts)
             self.has_enough, lack = False, ""
             self._review(now)
-        if (self.has_enough and not lack) or not waiting:
+        staying = 2 if self.has_enough else sum(not host.member.draining for host in hosts)
+        if (staying >= 2 and not lack) or not waiting:  # A wait for the rest ends by itself.
             self._last_usable = now
         elif now - self._last_usable > _NOTICE_SECONDS:
             self._last_usable = float("inf")
-            reason = lack or f"outputs need two, and {len(self._hosts)} can be reached"
+            reason = lack or f"outputs need two, and {staying} can be reached"
             self._outbox.notify(f"waiting for nodes: {reason}")
 
     def _review(self, now: float) -> bool:

@@ -28,8 +28,8 @@ class Setbacks:
         """Whether the gentler remedies have had their time."""
         return self._last - self._first > _LASTING_SECONDS
 
-    def are_hopeless(self, underway: Iterable[Unit]) -> bool:
+    def are_hopeless(self, underway: Iterable[Unit], patience: float = 1.0) -> bool:
         """A unit that is older than they are, or has far outlasted them all, may yet succeed."""
         oldest = max(self._first, self._last - 2 * self._longest - _GRACE_SECONDS)
-        is_long = self._last - self._first > STUCK_SECONDS
+        is_long = self._last - self._first > patience * STUCK_SECONDS
         return is_long and all(unit.sent_at > oldest for unit in underway)

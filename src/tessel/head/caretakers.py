@@ -4,10 +4,11 @@ import logging
 import subprocess
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tessel.launch.lifetime import start_child
 from tessel.net.cluster import Cluster
+from tessel.system.stopped import Stopped
 
 GRACE_SECONDS = 10.0  #: A master that is being restarted will do the work itself.
 ROUTINE_SECONDS = 300.0
@@ -22,6 +23,7 @@ class _Orphan:
     due: float
     changes: int | None = None  # The roster's count when the last pass began.
     process: "subprocess.Popen[bytes] | None" = None
+    stopped: Stopped = field(default_factory=Stopped)
 
 
 class Caretakers:
@@ -41,6 +43,8 @@ class Caretakers:
                 orphan.due = now + (RETRY_SECONDS if status else ROUTINE_SECONDS)
                 if status:
                     log.warning("the caretaker of job %s ended with status %d", job_id, status)
+            if orphan.process is not None and orphan.stopped.is_for_good(orphan.process.pid):
+                orphan.process.kill()
             if orphan.changes not in (None, changes):
                 orphan.due = min(orphan.due, now)
         idle = [(one.due, job_id) for job_id, one in self._orphans.items() if one.process is None]

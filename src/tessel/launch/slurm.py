@@ -17,8 +17,13 @@ from tessel.net.cluster import HeadPlan
 from tessel.system.errors import ClusterError
 
 _START_SECONDS = 300.0
-#: srun would take these as `--cpus-per-task`, which overrides `--whole`.
-_NARROWING = "SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK"
+#: srun would take these as options that override `--whole`, or that it refuses beside ours.
+_NARROWING = (
+    *("SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK"),
+    *("SLURM_CPUS_PER_GPU", "SLURM_NTASKS_PER_GPU", "SLURM_EXACT"),
+)
+#: One task that runs out of memory must not end the step. An older srun would refuse the option.
+_SPARING = {"SLURM_OOM_KILL_STEP": "0"}
 
 
 def allocation() -> tuple[str, list[Machine]]:
@@ -127,7 +132,7 @@ def _environment() -> dict[str, str]:
         name: value
         for name, value in os.environ.items()
         if name not in _NARROWING and not name.startswith("SQUEUE_")
-    }
+    } | _SPARING
 
 
 def _run(*command: str) -> str:

@@ -146,7 +146,8 @@ class SshLauncher(Launcher):
     def _ssh(self, machine: str, call: remote.Call, reply: Any) -> Any:
         ssh = shlex.split(os.environ.get("TESSEL_SSH") or "ssh")
         command = shlex.join([sys.executable, "-P", "-m", remote.__name__])
-        words = [*ssh, "-T", "-oBatchMode=yes", "-oConnectTimeout=15", "--", machine, command]
+        options = "-T", "-oBatchMode=yes", "-oConnectTimeout=15", "-oRemoteCommand=none"
+        words = [*ssh, *options, "--", machine, command]
         for pause in 0, *_PAUSES:
             time.sleep(random.uniform(pause / 2, pause))
             result = subprocess.run(

@@ -131,8 +131,8 @@ class Session:
                 self._orphans.on_shown()
             case wire.Shown(pipe):
                 self._workers.on_shown(pipe)
-            case wire.Probe(peers):
-                probe(self._network, self._address, peers, self._on_probed)
+            case wire.Probe(peers, number):
+                probe(self._network, self._address, peers, partial(self._on_probed, number))
 
     def on_worker(self, unit: int, news: News) -> None:
         if self._has_ended:
@@ -205,8 +205,8 @@ class Session:
     def _began(self, outcome: Outcome) -> float:
         return self._cores.now - outcome.busy_seconds
 
-    def _on_probed(self, reached: bool) -> None:
-        self.line.send(wire.Probed(reached))
+    def _on_probed(self, number: int, reached: bool) -> None:
+        self.line.send(wire.Probed(reached, number))
 
     def _book(self, run: wire.Run) -> None:
         kind, cores = self._kinds[run.kind], self._cores

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tessel.node.memory import family_of
+from tessel.system.stopped import is_stopped, state_of
 
 _LOOKS, _SHORTEST_SECONDS, _LONGEST_SECONDS = 20, 0.01, 1.0
 
@@ -36,7 +37,7 @@ class Sampler:
         ran = waited = 0.0
         for thread in _threads(pid):
             with suppress(OSError):  # It has just ended, or the kernel keeps no such times.
-                states.add(_state(thread))
+                states.add(state_of(thread))
                 ran_ns, waited_ns, _ = map(int, Path(thread, "schedstat").read_bytes().split())
                 times[thread] = ran_ns, waited_ns
                 before = self._times.get(thread, (0, 0))
@@ -49,20 +50,6 @@ class Sampler:
         return Sample(now, state, self._ran, self._held + stalled_seconds)
 
 
-def is_stopped(pid: int) -> bool:
-    """Whether a signal has stopped the process. A debugger's stop is another state."""
-    with suppress(OSError):
-        return _state(f"/proc/{pid}") == "T"
-    return False
-
-
-def turns(pid: int) -> bytes:
-    """Return something that changes whenever the process gets a core."""
-    with suppress(OSError):
-        return Path(f"/proc/{pid}/schedstat").read_bytes()
-    return b""
-
-
 def _threads(pid: int) -> Iterator[str]:
     members = [pid]
     with suppress(OSError):  # One has just ended.
@@ -70,10 +57,6 @@ def _threads(pid: int) -> Iterator[str]:
     for member in members:
         with suppress(OSError):
             yield from (entry.path for entry in list(os.scandir(f"/proc/{member}/task")))
-
-
-def _state(folder: str) -> str:
-    return Path(folder, "stat").read_bytes().rpartition(b") ")[2][:1].decode()
 
 
 class Stopwatch:

@@ -26,7 +26,7 @@ from tessel.node.memory import count_oom_kills, helpers_bytes, private_bytes, up
 from tessel.node.session import Session
 from tessel.node.stderr import StderrPipe
 from tessel.node.stillness import Stillness
-from tessel.node.stopwatch import Sampler, Stopwatch, is_stopped, turns
+from tessel.node.stopwatch import Sampler, Stopwatch
 from tessel.protocol import template
 from tessel.protocol.files import Late, LateWrite
 from tessel.protocol.framing import Message
@@ -35,9 +35,9 @@ from tessel.protocol.work import Corrupt, Define, Feed, Finished, Full, Kind, Sp
 from tessel.store.parts import remove_files
 from tessel.system import gauge
 from tessel.system.removal import discard_folder
+from tessel.system.stopped import LOOK_SECONDS, Stopped
 
 _IDLE_SECONDS = 60.0
-_STOP_POLL_SECONDS, _MOST_STOPPED_LOOKS = 2.0, 10
 _MEMORY_POLL_SECONDS, _MEMORY_POLL_SHARE = 0.1, 0.1  # The most of the node's time that it takes.
 _WARM_SECONDS = 0.1  # By then, a job has given up its claims on the nodes that it won't use.
 _File = socket.socket | BinaryIO
@@ -62,16 +62,8 @@ class _Worker:
     is_spent: bool = False
     last_word: LateWrite | None = None  # For the script, if it is lost.
     has_crashed: bool = False  # Its files are being kept, and its unit is then returned.
-    stopped_looks: int = 0  # In a row,
-    stopped_turns: bytes = b""  # and with these. A limiter such as `cpulimit` lets it run between.
+    stopped: Stopped = field(default_factory=Stopped)
     stillness: Stillness = field(default_factory=Stillness)
-
-    def seems_stopped_for_good(self) -> bool:
-        """Take one more look."""
-        before, self.stopped_turns = self.stopped_turns, turns(self.pid)
-        is_still = self.stopped_turns == before and is_stopped(self.pid)
-        self.stopped_looks = self.stopped_looks + 1 if is_still else 0
-        return self.stopped_looks >= _MOST_STOPPED_LOOKS
 
     def send(self, message: Message) -> None:
         if self.connection:
@@ -119,7 +111,7 @@ class WorkerPool:
         self._orders: deque[tuple[template.Fork | template.Kill, list[_File]]] = deque()
         self._sweep = self._loop.call_later(_IDLE_SECONDS, self._retire_idle)
         self._warming = self._loop.call_later(_WARM_SECONDS, self._warm)
-        self._stop_poll = self._loop.call_later(_STOP_POLL_SECONDS, self._replace_stopped)
+        self._stop_poll = self._loop.call_later(LOOK_SECONDS, self._replace_stopped)
 
     def define(self, definition: Define) -> None:
         self._definitions.append(definition)
@@ -417,9 +409,9 @@ class WorkerPool:
 
     def _replace_stopped(self) -> None:
         """Looks are counted, not timed, so a pause of the whole node costs no task its work."""
-        self._stop_poll = self._loop.call_later(_STOP_POLL_SECONDS, self._replace_stopped)
+        self._stop_poll = self._loop.call_later(LOOK_SECONDS, self._replace_stopped)
         for worker in list(self._by_unit.values()):
-            if worker.seems_stopped_for_good():
+            if worker.stopped.is_for_good(worker.pid):
                 self._lose(worker, Cause.KILLED, "was stopped by a signal")
             elif worker.pid and worker.kind and (reading := worker.read_gauge()).is_in_task:
                 self._tell_if_still(worker, worker.kind, reading.turns)

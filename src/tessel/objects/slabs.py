@@ -5,7 +5,7 @@ every item by itself, the parts are slabs, and each gets every log. See `journal
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 import numpy as np
@@ -19,6 +19,7 @@ PER_REPLAY = 32  #: Logs, at most.
 _PER_ROW_REPLAY = 8  # Fewer, since each row has as many waiting.
 LEAST_BATCH_BYTES, _MOST_BATCH_BYTES = 4 * 2**20, 512 * 2**20
 _ROOM_OVER_BATCH = 16  # On one node.
+ROOM_OVER_WAITING = 8  #: On all, for the logs of all accumulators but one.
 _ROOM_OVER_SPLIT = 32  # On all. It is kept whole and in parts, and each row has logs waiting.
 _SLAB_BYTES, _MAX_SLABS = 240_000, 8  # Each slab costs the master one more read of every log.
 _MIN_ROW_BYTES, _MAX_ROW_PARTS = 64 * 1024, 1024
@@ -69,6 +70,14 @@ class Parts:
         """Whether those are enough to split it for."""
         size = self._bytes // (self.shape[0] if self.reaches[0] >= 0 else 1)
         return len(self.reaches) > max(2, batch_length(size, self._link))
+
+    @property
+    def waiting_bytes(self) -> int:
+        """What its logs may take, and its parts, which are stored beside the whole."""
+        reaches = Counter(self.reaches)
+        reaches.update({reach: len(queue) for reach, queue in self._queues.items()})
+        rows = sum(n if reach >= 0 else n * self.shape[0] for reach, n in reaches.items())
+        return int(rows * self._bytes // self.shape[0]) + bool(self.versions) * self._bytes
 
     def lay_out(self) -> None:
         """Choose the parts that suit the cell's logs."""

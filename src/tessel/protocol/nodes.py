@@ -196,6 +196,7 @@ class Probe(Message):
     """Find out whether any of these peers answers an Echo."""
 
     peers: list[Address]
+    number: int = 0  #: For the answer to repeat.
 
 
 class Echo(Message):
@@ -378,6 +379,7 @@ class Pong(Message):
 
 class Probed(Message):
     reached: bool
+    number: int = 0
 
 
 class Stderr(Message):

@@ -290,6 +290,8 @@ class Progress(Message):
 class Cramped(Message):
     """Comes every few seconds while the nodes are short of room. See `client/drops.py`."""
 
+    is_full: bool = False  #: A write has failed.
+
 
 class Notice(Message):
     """Something for the user to read."""

@@ -42,6 +42,19 @@ def _make_private(path: Path) -> None:
                 file.chmod(0o600)
 
 
+def _connect(path: Path) -> sqlite3.Connection:
+    uri = f"{path.absolute().as_uri()}?mode=rw"  # One that has vanished must not be made anew.
+    database = sqlite3.connect(
+        uri, timeout=0, isolation_level=None, check_same_thread=False, uri=True
+    )
+    try:
+        database.executescript(_SETUP)
+    except sqlite3.Error:
+        database.close()
+        raise
+    return database
+
+
 class SqliteStore:
     def __init__(self, path: Path) -> None:
         # The log goes when the database is closed. This file keeps room for the next one, without
@@ -50,12 +63,10 @@ class SqliteStore:
         try:
             self._room.unlink(missing_ok=True)
             _make_private(path)
-            self._database = sqlite3.connect(
-                path, timeout=0, isolation_level=None, check_same_thread=False
-            )
-            self._database.executescript(_SETUP)
+            self._database = _connect(path)
         except (sqlite3.Error, OSError) as error:
             raise ClusterError(f"the records in {path} cannot be opened: {error}") from None
+        self._path, self._is_open = path, True
         self._loop = asyncio.get_running_loop()
         self._requests: queue.SimpleQueue[_Request | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._serve, name="records", daemon=True)
@@ -117,10 +128,16 @@ class SqliteStore:
 
     def _transact(self, batch: list[_Request]) -> list[Any]:
         try:
+            if not self._is_open:
+                self._database, self._is_open = _connect(self._path), True
             with self._database:
                 self._database.execute("BEGIN")
                 return [work() for work, _ in batch]
         except sqlite3.Error as error:
+            # Once NFS has lost a lock, the file gives errors until it is opened again.
+            if getattr(error, "sqlite_errorname", "").startswith("SQLITE_IOERR"):
+                self._database.close()
+                self._is_open = False
             return [StoreUnavailable(f"SQLite: {error}") for _ in batch]
 
 

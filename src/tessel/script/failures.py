@@ -9,8 +9,10 @@ for. One that comes out of any other use is *late*: line by line it has ended th
 """
 
 import bisect
+import inspect
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NoReturn
@@ -166,6 +168,13 @@ class Failures:
             with suppress(JobStopped):
                 self._link.retry([each for each in lasting if id(self._errors[each]) not in causes])
 
+    def sweep(self) -> None:
+        """Let go of the frames of errors that the script has caught and dropped."""
+        for ticket in self._errors.keys() - self._fatal - self._stray:
+            _clear_own_frames(self._errors[ticket])  # Some refer to the error.
+            if sys.getrefcount(self._errors[ticket]) <= 2:
+                self._errors[ticket].with_traceback(None)
+
     def is_from_task(self, error: BaseException) -> bool:
         return isinstance(error, _Unseen) or any(error is one for one in [*self._errors.values()])
 
@@ -262,6 +271,14 @@ class Failures:
         log = log_of(split.failures[0])
         wait(max(ticket for ticket, logs in split.logs.items() if logs[0] <= log))
         return self._reports[min(split.failures, key=log_of)]
+
+
+def _clear_own_frames(error: BaseException) -> None:
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        is_own = frame.f_globals.get("__name__", "").startswith("tessel.")
+        if is_own and not frame.f_code.co_flags & inspect.CO_GENERATOR:
+            with suppress(RuntimeError):  # It is still running.
+                frame.clear()
 
 
 def _is_among(ticket: int, tickets: list[int]) -> bool:

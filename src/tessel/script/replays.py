@@ -3,7 +3,8 @@
 Such a task gets a recorder, and its log of updates is an ordinary output. Built-in tasks replay the
 logs on the accumulator, in batches and in program order. Batches never end by time or by the
 size of the logs, so that every run of a job submits the same tasks. Unless thousands of logs are
-waiting, they do not depend on other accumulators either, so an edit to one spares the others.
+waiting, or enough to crowd the stores, they do not depend on other accumulators either, so an edit
+to one spares the others.
 
 A large array with many logs is split into parts (see `objects.slabs`), until anything else needs
 it. Its first log and its newest are still replayed on the whole: copies of the array go stale as of
@@ -53,6 +54,7 @@ class Replays:
         #: The latest replays on a whole: the version made, the one updated, and the logs.
         self._latest: deque[tuple[int, int, slabs.Queue]] = deque(maxlen=_MOST_OF_A_CALL)
         self._logs = 0  # That are waiting.
+        self._room = slabs.LEAST_BATCH_BYTES  # For more of them, before they are weighed again.
 
     @property
     def has_logs(self) -> bool:
@@ -75,13 +77,27 @@ class Replays:
         cell.sites.append(site.number)
         cell.logs.append(log)
         self._logs += 1
-        return self._logs >= _IN_ALL or bool(cell.parts) or self._is_due(cell)
+        self._room -= _array_bytes(cell)
+        return self._logs >= _IN_ALL or self._room < 0 or bool(cell.parts) or self._is_due(cell)
 
     def submit_due(self, cells: list[Cell]) -> None:
         cells = [cell for cell in cells if not (cell.parts and self._deal(cell, cell.parts))]
         if self._logs >= _IN_ALL:
             self.submit()
         self.submit(list(filter(self._is_due, cells)))
+        if self._room < 0:
+            self._make_room()
+
+    def _make_room(self) -> None:
+        """The accumulator with most logs is left to its own limit, which suits one by itself."""
+        weights = {cell: _waiting_bytes(cell) for cell in self._waiting}
+        others = sorted(filter(weights.get, weights), key=weights.__getitem__)[:-1]
+        waiting, most = sum(map(weights.__getitem__, others)), slabs.LEAST_BATCH_BYTES
+        if 2 * waiting > most:
+            most = max(most, self._link.room[1] // slabs.ROOM_OVER_WAITING)
+        if waiting > most:
+            self.submit(others)
+        self._room = most // 4
 
     def submit(self, cells: list[Cell] | None = None) -> None:
         """Replay the logs of these cells, or of all."""
@@ -206,6 +222,14 @@ class Replays:
         if (key := (function, results)) not in self._tasks:
             self._tasks[key] = self._task.packer.task(function, results=results, split=results > 1)
         return self._tasks[key]
+
+
+def _array_bytes(cell: Cell) -> int:
+    return sum([region.nbytes for region in cell.regions])
+
+
+def _waiting_bytes(cell: Cell) -> int:
+    return cell.parts.waiting_bytes if cell.parts else len(cell.logs) * _array_bytes(cell)
 
 
 def _may_run_users_code(cell: Cell) -> bool:

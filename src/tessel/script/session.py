@@ -91,6 +91,7 @@ class Session(engine.Engine):
             keep=max(1, kept_limit(is_embedded=bool(embedded))) if options.reuse else 0,
             layers_of=self._layers_of,
         )
+        link.tidying.lock = self._lock
         self._progress = Progress(link, options, started)
         self._sites = Sites(link, lambda: loader.has_script)
         self._failures = Failures(
@@ -164,7 +165,8 @@ class Session(engine.Engine):
         with self._lock:
             self._open().submitter.replays.submit()
             self._files.retirer.before_waiting(0, True)
-            report = self._failures.wait_for_first()
+            with self._link.tidying:
+                report = self._failures.wait_for_first()
             self._open().update_everything(report)
             report = self._failures.earliest_unseen()
             if report is None:
@@ -378,6 +380,7 @@ class Session(engine.Engine):
             return self._waiter
 
     def _sweep(self) -> None:
+        self._failures.sweep()
         if self._waiter is not None:
             self._waiter.aliases.sweep()
             self._waiter.objects.sweep()

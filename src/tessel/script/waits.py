@@ -201,7 +201,10 @@ class Waiter:
         if len(versions) == 1 and not partial and (own := self._failures.of_result(versions[0])):
             return [own]
         first = min(map(_ticket, known)) if known else 0
-        return self._link.fetch(versions, partial=partial, hasty=known is not None, failure=first)
+        with self._link.tidying:
+            return self._link.fetch(
+                versions, partial=partial, hasty=known is not None, failure=first
+            )
 
     def _update_cells(
         self, cells: list[Cell], *, partial: bool, known: list[Report] | None = None

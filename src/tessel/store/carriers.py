@@ -21,6 +21,7 @@ from tessel.protocol.carrying import Give, Keys, Stretch, Take
 from tessel.protocol.framing import Address
 from tessel.store.carrier import Carrier
 from tessel.store.disk import Carried
+from tessel.system.stopped import LOOK_SECONDS, Stopped
 
 _MOST_PROCESSES = 12  # Enough for 25 Gbit/s each way with TLS.
 _PLAIN_STREAMS_A_PROCESS = 4  # With TLS it is one.
@@ -109,6 +110,14 @@ class Carriers:
             )
         self._processes.append(handle := self._watch(_Handle(ours, process)))
         self._end_if_idle(handle)
+        self._kill_if_stopped(process, Stopped())
+
+    def _kill_if_stopped(self, process: "subprocess.Popen[bytes]", stopped: Stopped) -> None:
+        """Its orders have no time limit, since it is the one that notices silence."""
+        if process.poll() is None:
+            if stopped.is_for_good(process.pid):
+                process.kill()
+            self._loop.call_later(LOOK_SECONDS, self._kill_if_stopped, process, stopped)
 
     def _watch(self, handle: _Handle) -> _Handle:
         handle.control.setblocking(False)
