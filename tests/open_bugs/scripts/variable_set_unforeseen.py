@@ -2,11 +2,10 @@
 #: A task sets an environment variable in a way that its code does not show, and something reads it before a sync.
 #: The job stops once, and the same command then runs that task in the script.
 #: Shows: has missed \$CASE
-"""A task sets a variable through a library's function, and the next one's program reads it."""
+"""A task sets a variable through a library's function, and the script reads it."""
 
 import operator
 import os
-import subprocess
 import time
 
 from tessel import task
@@ -18,9 +17,4 @@ def configure():
     return operator.setitem(os.environ, "CASE", "high"), 1
 
 
-@task
-def run():
-    return subprocess.getoutput("printenv CASE")
-
-
-print([configure(), run()])
+print([configure(), os.getenv("CASE")])
