@@ -138,7 +138,7 @@ def test_a_branch_can_block_no_queue_and_keeps_no_cores_when_it_ends():
     lent = LentCores(cores, "ann", sent.append)
     lent.on_message(branches.Queued(1, 1, 99, 999, 0))
     lent.on_message(branches.Queued(1, 2, 1, 0, 0))
-    assert (sent, cores.busy_cores) == ([branches.Started(1)], 2)
+    assert (sent, cores.busy_cores) == ([branches.Started(1, [])], 2)
     for wrong in branches.Queued(1, 1, 1, 0, 0), branches.HandedOver(2, 2), branches.Released(3):
         with pytest.raises(ProtocolError):
             lent.on_message(wrong)

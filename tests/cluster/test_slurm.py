@@ -34,8 +34,9 @@ ProctrackType=proctrack/linuxproc
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU_Memory
 SlurmdParameters=config_overrides
-SchedulerParameters=batch_sched_delay=0,sched_min_interval=0,sched_interval=1
+SchedulerParameters=batch_sched_delay=0,sched_min_interval=0,sched_interval=1,bf_interval=1
 CommunicationParameters=NoInAddrAny,NoCtldInAddrAny
+GresTypes=gpu
 MailProg=/bin/true
 ReturnToService=2
 PartitionName=all Nodes=ALL Default=YES
@@ -54,7 +55,8 @@ def slurm(monkeypatch):
         text = CONFIGURATION.format(host=host, port=port, folder=folder)
         for name, port in zip(MACHINES, ports, strict=True):
             text += f"NodeName={name} NodeHostname={host} NodeAddr={LOOPBACK} Port={port}"
-            text += " CPUs=8 RealMemory=4000\n"
+            text += f" CPUs=8 RealMemory=4000{' Gres=gpu:2' * (name == 'c3')}\n"
+        (folder / "gres.conf").write_text("NodeName=c3 Name=gpu File=/dev/null,/dev/zero\n")
         (folder / "slurm.conf").write_text(text)
         (folder / "key").write_bytes(os.urandom(64))
         monkeypatch.setenv("SLURM_CONF", str(folder / "slurm.conf"))
@@ -330,3 +332,36 @@ def test_mpirun_fills_its_tasks_cores_and_no_others(slurm, tmp_path):
     with allocation(folder, machines=2, then=study):
         wait_until((tmp_path / "finished").exists, "the script to finish")
     assert (tmp_path / "printed").read_text() == "00 11 22 33\n"
+
+
+TRAINING = """
+import os, tessel
+
+@tessel.task
+def seen():
+    return os.environ["CUDA_VISIBLE_DEVICES"]
+
+print(seen.options(gpus=1)(), seen.options(gpus=2)())
+"""
+
+
+def test_a_heterogeneous_job_is_used_whole_with_its_gpus(slurm, tmp_path):
+    (tmp_path / "study.py").write_text(TRAINING)
+    (tmp_path / "job.sh").write_text(f"""#!/bin/sh -e
+#SBATCH --nodelist=c1 --ntasks=3 --mem=2000
+#SBATCH hetjob
+#SBATCH --nodes=1 --ntasks=2 --mem=1000 --gres=gpu:2
+        export TESSEL_CLUSTER={tmp_path}/cluster
+        {TESSEL} up --slurm
+        {TESSEL} run study.py > printed
+        {TESSEL} status --json > status.json
+        {TESSEL} down
+        touch finished
+    """)
+    run("sbatch", f"--chdir={tmp_path}", "--output=log", tmp_path / "job.sh")
+    wait_until(lambda: not run("squeue", "-h"), "the job to end")
+    assert (tmp_path / "finished").exists(), (tmp_path / "log").read_text()
+    nodes = json.loads((tmp_path / "status.json").read_text())["nodes"]
+    sizes = [(node["cores"], node["memory"] >> 20, node["gpus"]) for node in nodes]
+    assert sizes == [(3, 2000, 0), (2, 1000, 2)]
+    assert (tmp_path / "printed").read_text() == "0 0,1\n"

@@ -69,12 +69,6 @@ def test_task_that_fits_no_node_is_refused(option, cluster, tmp_path):
     assert option.split("=")[0] in outcome.stderr.splitlines()[-1]
 
 
-def test_task_larger_than_any_node_runs_with_a_notice(cluster, tmp_path):
-    outcome = run(cluster.runner, tmp_path, "print(sync(task(cores=64)(abs)(-1)))")
-    assert outcome.stdout == "1\n"
-    assert "64" in outcome.stderr
-
-
 @pytest.mark.parametrize(
     "option", ["cores=0", "memory='lots'", "timeout=-1", "retries=-1", "returns='2'", "cpus=2"]
 )

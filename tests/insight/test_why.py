@@ -69,7 +69,9 @@ CASES = {
             double(x)  # here
     """,
     "claim": """
-        @task(memory="60TB")
+        from tessel.launch.resources import usable_memory
+
+        @task(memory=usable_memory() // 2)  # All that a node has.
         def greedy():
             time.sleep(0.1)
 

@@ -6,6 +6,7 @@ What a script prints and leaves on disk with this module is the right answer. Th
 never import from the real package, or the tests would compare Tessel with itself.
 """
 
+import contextlib
 import copy
 import tempfile
 from pathlib import Path
@@ -24,7 +25,16 @@ _scratch_space = tempfile.TemporaryDirectory(prefix="tessel-oracle-")
 
 def task(function=None, /, **_options):
     """Leave the function as it is, with or without options."""
-    return task if function is None else function
+    if function is None:
+        return task
+    with contextlib.suppress(AttributeError, TypeError):  # A built-in takes no attributes.
+        function.options = lambda **_options: function
+    return function
+
+
+def mpirun(ranks):
+    """All ranks run on this machine."""
+    return ["mpirun", "--oversubscribe", "--bind-to", "none", "-n", str(ranks)]
 
 
 def sync(value):

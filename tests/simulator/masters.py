@@ -3,6 +3,8 @@
 import itertools
 from functools import partial
 
+from msgspec.structs import replace
+
 from tessel.core.hosts import Halt, Host
 from tessel.core.master import Master, Spool
 from tessel.master.caretaker import Caretaker
@@ -200,7 +202,7 @@ class Run(_Dialing):
 
         send(script.Site("script.py", 1))
         for number, kind in enumerate(KINDS):
-            send(Define(number, kind))
+            send(Define(number, replace(kind, cores=min(kind.cores, self.world.cores))))
         for step, item in self.program.steps:
             if step == "put":
                 send(script.Put(make_part([item], str(self._drive.folder))))

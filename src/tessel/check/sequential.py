@@ -11,9 +11,11 @@ from typing import Any
 
 from tessel.check.unfinished import join_unfinished, leave_unfinished
 from tessel.client.options import RunOptions
+from tessel.intercept import observer
 from tessel.launch.resources import peak_memory
 from tessel.script.engine import Engine
-from tessel.script.tasks import Task
+from tessel.script.tasks import Options, Task
+from tessel.system import devices
 from tessel.values import allocation, origin, setup, threads
 
 
@@ -33,7 +35,7 @@ class Sequential(Engine):
         self._calls += 1
         self.in_task = True
         try:
-            with self._threads(task.options.cores):
+            with self._resources(task.options):
                 return self.run(task, args, kwargs, caller)
         finally:
             self.in_task = False
@@ -59,19 +61,24 @@ class Sequential(Engine):
         return leave_unfinished(error)
 
     @contextlib.contextmanager
-    def _threads(self, cores: int) -> Iterator[None]:
+    def _resources(self, options: Options) -> Iterator[None]:
         if self._modules != len(sys.modules):  # Looking for math libraries takes a millisecond.
             self._modules, self._pools = len(sys.modules), threads.loaded_pools()
             allocation.named.update(setup.named_variables())
         chosen, before = threads.in_force(origin.environment), dict(os.environ)
-        during = allocation.for_task(before, cores)
+        if options.gpus is not None:
+            with observer.paused():
+                found = devices.usable(origin.environment)
+            allocation.own_devices = devices.showing(origin.environment, found[: options.gpus])
+        during = allocation.for_task(before, options.cores)
         changed = {name for name, _ in before.items() ^ during.items()}
         _set_variables(changed, during)
         try:
-            with threads.limit(self._pools, chosen, cores):
+            with threads.limit(self._pools, chosen, options.cores):
                 yield
         finally:
             _set_variables(changed, before)
+            allocation.grant, allocation.own_devices = None, {}
 
 
 def _set_variables(names: set[str], environment: dict[str, str]) -> None:

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from tessel.launch import logs, processes, templates
 from tessel.launch.network import own_address
-from tessel.launch.resources import share, usable_cores, usable_memory
+from tessel.launch.resources import share, share_of_gpus, usable_cores, usable_memory
 from tessel.launch.supervisor import fork, run_step, supervise
 from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings
 from tessel.system.errors import ClusterError
@@ -79,6 +79,7 @@ def serve(
         machine=machine or socket.gethostname(),
         store_limit=plan.store_size,
         local=make_local_folder(settings, plan),
+        gpus=share_of_gpus(plan.name, sharers),
     )
 
 

@@ -49,6 +49,7 @@ class NodeState(MemberState):
     draining: bool = False
     cores: int = 0
     memory: int = 0
+    gpus: int = 0
     busy_cores: int = 0
     stored_bytes: int = 0
     sent_bytes: int = 0
@@ -237,6 +238,7 @@ def _node(view: wire.NodeView) -> NodeState:
         problem=status.problem,
         draining=member.draining,
         cores=member.cores,
+        gpus=len(member.gpus),
         memory=member.memory,
         busy_cores=status.busy_cores,
         stored_bytes=status.stored_bytes,

@@ -1,6 +1,6 @@
 """One attempt at some tasks, and how far it has got. `commits` moves it on."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -23,6 +23,8 @@ class Unit:
     number: int = 0
     host: Host | None = None
     cores: int = 0
+    gpus: int = 0
+    team: Sequence[Host] = ()  #: If it takes whole nodes: all of those, with `host` last.
     seconds: float = 0.0  #: Expected.
     pieces: int = 0  #: Of a bundle.
     expected_bytes: int = 0

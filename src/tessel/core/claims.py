@@ -11,13 +11,15 @@ import random
 from collections.abc import Collection, Iterable
 from itertools import islice
 
+from tessel.core import teams
 from tessel.core.dispatch import Dispatcher
 from tessel.core.graph import Graph
 from tessel.core.hosts import Host
-from tessel.core.placement import describe_shortfall, weight
+from tessel.core.placement import weight
 from tessel.core.step import Outbox
 from tessel.protocol.heads import Needs
 from tessel.protocol.nodes import Claim, Recall
+from tessel.protocol.work import Size
 
 _TOKEN_CORES, _TOKEN_HOSTS = 0.01, 8
 _PEAK_SECONDS = 1.0  # Demand is the peak of the last one or two such spells.
@@ -63,14 +65,16 @@ class Claims:
         self._dispatcher.placement.update(host, host.claim > 0 and host in self._healthy)
 
     def cover(self) -> None:
-        """See to it that each kind of task has a claimed host that is large enough, if any is."""
+        """See to it that each size of task has claimed hosts that can hold it, if any can."""
         healthy = self._healthy
-        for kind in {(kind.cores, kind.memory): kind for kind in self._graph.kinds}.values():
-            if not any(host.claim and not describe_shortfall(kind, host) for host in healthy):
-                large = [host for host in healthy if not describe_shortfall(kind, host)] or healthy
-                if not any(host.claim for host in large):
-                    for host in islice(large, _TOKEN_HOSTS):
-                        self._set(host, _TOKEN_CORES)
+        for size in {Size(): None} | self._graph.unfinished_sizes():
+            large: Iterable[Host] = (host for host in healthy if host.member.size.holds(size))
+            if not size.gpus:  # Grants count only cores, so all nodes with GPUs are claimed.
+                if teams.among(size, (host for host in healthy if host.claim)):
+                    continue
+                large = islice(large, _TOKEN_HOSTS)
+            for host in [*large] or teams.among(size, healthy):
+                self._set(host, host.claim or _TOKEN_CORES)
 
     def borrow(self, now: float) -> None:
         if now < self._next_step or not self._granted:

@@ -2,11 +2,13 @@
 
 from array import array
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from functools import partial
 from itertools import chain, filterfalse
 
 import msgspec
 
+from tessel.core import teams
 from tessel.core.attempts import Stage, Unit
 from tessel.core.backlog import Backlog
 from tessel.core.columns import gather
@@ -20,7 +22,7 @@ from tessel.core.hosts import Halt, Host
 from tessel.core.lineage import Lineage
 from tessel.core.loans import Loans
 from tessel.core.overdrafts import Overdrafts
-from tessel.core.placement import describe_shortfall, weight
+from tessel.core.placement import weight
 from tessel.core.ready import ReadyQueue
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE, READY, SENT
@@ -77,7 +79,6 @@ class Dispatcher:
         #: By task that has been killed: how often since the last progress, and a count of that.
         self._futile: dict[int, tuple[int, int]] = {}
         self._recalled: set[int] = set()
-        self._measured: set[int] = set()
 
     def add_kind(self) -> None:
         self.estimates.add_kind(self._graph.kinds[-1])
@@ -106,14 +107,19 @@ class Dispatcher:
         state = graph.tasks.state
         limit = self._crews.load_limit() if graph.ready_count else 0
         while placement.takes(graph.ready_count) and placement.load < limit:
-            task = self.ready.first()
+            if not (task := self.ready.first_with_room(placement.fitting)):
+                placement.rebalance(now)
+                return
             tight = self.space.tight
             if self._forwarding.reserve.wants_oldest and state[oldest := graph.settled()] == READY:
                 task = oldest
             if tight and not self._pays_its_way(task):
                 # All progress may hang on the oldest task, or on one that is being made again.
                 task = task if self._lineage.revived and not self.units else graph.settled()
-            allowed = placement.fitting(graph.kinds[graph.tasks.kind[task]])
+            allowed = placement.fitting(size := graph.sizes[graph.tasks.kind[task]])
+            if allowed and state[task] == READY and placement.needs_team(size):
+                self._send_to_team(task, list(allowed), now, urgent)
+                continue
             if self.backlog.behind and allowed:
                 allowed = self._keeping_up(task, allowed)
             if placement.open_cores < placement.cores and self.ready.is_urgent(task):
@@ -123,7 +129,7 @@ class Dispatcher:
             if not allowed or state[task] != READY:
                 return
             plan = self._planner.plan(
-                task, placement, single=tight, bundled=allowed_crew and not tight
+                task, placement, single=tight, bundled=allowed_crew and not (tight or size.gpus)
             )
             if self._locate(plan):
                 self._crews.count(plan)
@@ -185,6 +191,10 @@ class Dispatcher:
         self._underway.split(bundle, unit, message.pieces)
         if not bundle.pieces:
             bundle.stage = Stage.SQUASHED
+
+    def on_reserved(self, host: Host, number: int) -> None:
+        if unit := self.units.get(number):
+            teams.reserve_next(unit, self._outbox, after=host)
 
     def on_ran(self, host: Host, message: Ran) -> None:
         self._writers.wrote(host, message.extents)
@@ -263,7 +273,7 @@ class Dispatcher:
     def abandon(self, host: Host) -> None:
         """Run elsewhere whatever the host has."""
         self._trials.abandon(host)
-        for unit in [unit for unit in self.units.values() if unit.host is host]:
+        for unit in [unit for unit in self.units.values() if host in (unit.host, *unit.team)]:
             self._commits.lose(unit)
 
     def _on_killed(self, host: Host, unit: Unit, message: Returned, now: float) -> bool:
@@ -341,6 +351,14 @@ class Dispatcher:
             return False
         return all(map(self._copies.reachable_by_nodes, plan.fetched))
 
+    def _send_to_team(self, task: int, team: list[Host], now: float, urgent: bool) -> None:
+        plan = self._planner.plan(task, self.placement, single=self.space.tight, bundled=False)
+        if self._locate(plan):
+            self._send(plan, unit := self._book(plan, team[-1], now, team), urgent)
+            teams.reserve_next(unit, self._outbox)
+        else:
+            self._park(plan, now)
+
     def _send_crew(self, plans: list[Plan], now: float, urgent: bool) -> None:
         if not all(map(self._locate, plans)):
             self._crews.disband(now)
@@ -380,17 +398,17 @@ class Dispatcher:
         near = partial(copies.nearby, largest)
         return self.placement.choose(allowed, near, size, plan.seconds)
 
-    def _book(self, plan: Plan, host: Host, now: float) -> Unit:
+    def _book(self, plan: Plan, host: Host, now: float, team: Sequence[Host] = ()) -> Unit:
         graph, first = self._graph, plan.tasks[0]
         kind = graph.tasks.kind[first]
         prepared = self._writers.prepare(host, now)
         assert prepared, "a host is usable only while it could have a partner"
-        if kind not in self._measured:
-            self._measured.add(kind)
-            if shortfall := describe_shortfall(graph.kinds[kind], host):
-                self._outbox.notify(f"{graph.describe(first)} {shortfall}, so it gets a whole node")
         self._define(set(gather(graph.tasks.kind, plan.tasks)), host)
         unit = Unit(plan.tasks, self._next_number, host, weight(graph.kinds[kind], host))
+        if team:
+            unit.team, unit.cores = team, host.member.cores
+        else:
+            unit.gpus = graph.sizes[kind].gpus
         if plan.pieces:
             unit.pieces, unit.cores = len(plan.pieces), unit.cores * len(plan.pieces)
         self._next_number += 1 + unit.pieces
@@ -423,10 +441,11 @@ class Dispatcher:
         kind = self._graph.tasks.kind[plan.tasks[0]]
         urgent = urgent or self.ready.awaited in plan.tasks
         plan.body.has_kept = self._trials.kept_on is not None
-        seconds, body = plan.seconds if self.estimates.samples[kind] else 0, _encode(plan.body)
+        seconds, body = plan.seconds if self.estimates.is_timed(kind) else 0, _encode(plan.body)
         run = Run(unit.number, kind, wants, body, urgent, crew, plan.pieces, seconds)
         run.fingerprints = array("Q", gather(self._graph.tasks.fingerprint, plan.tasks)).tobytes()
         run.floor, run.is_beside = self._graph.tasks.floor[plan.tasks[0]], is_beside
+        run.team = teams.describe(unit)
         run.wants_new_worker = self._trials.wants_new_worker(kind) and not (crew or plan.pieces)
         self._outbox.send(unit.host, run)
 

@@ -27,16 +27,23 @@ class Estimates:
         self.streaks: list[int] = []  #: By kind: the tasks that have run since one last failed.
         self.light: list[bool] = []  #: Whether it is one of Tessel's own, and has been quick.
         self._is_helper: list[bool] = []
+        self._is_declared: list[bool] = []
 
     def add_kind(self, kind: Kind) -> None:
         is_helper = kind.name.startswith(HELPER_PREFIX)
         self._is_helper.append(is_helper)
         self.light.append(is_helper)
-        self.seconds.append(_HELPER_SECONDS if is_helper else _UNKNOWN_SECONDS)
+        guess = _HELPER_SECONDS if is_helper else _UNKNOWN_SECONDS
+        self.seconds.append(kind.duration + _CALL_SECONDS if kind.duration else guess)
+        self._is_declared.append(kind.duration > 0)
         self.overhead.append(0.0)
         self.output_bytes.append(0)
         self.samples.append(0)
         self.streaks.append(0)
+
+    def is_timed(self, kind: int) -> bool:
+        """Whether its `seconds` rest on anything: measured times, or until then its `duration`."""
+        return self.samples[kind] > 0 or self._is_declared[kind]
 
     def learn(self, kinds: list[int], outcome: Outcome, *, waited: bool) -> None:
         """Take in the times of a unit whose tasks were of these kinds."""

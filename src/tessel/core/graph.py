@@ -40,7 +40,7 @@ from tessel.core.tables import (
 )
 from tessel.protocol import ground
 from tessel.protocol.script import window_cost
-from tessel.protocol.work import Kind
+from tessel.protocol.work import Kind, Size
 
 _UNSETTLED = re.compile(b"[^%c%c]" % (DONE, FAILED))
 
@@ -76,6 +76,7 @@ class Graph:
         self.fingerprints = Fingerprints(self.tasks, self.versions, self.edges, blobs)
         self.root = 0  #: A hash of the job's folder. It is the context of a task that names that.
         self.kinds: list[Kind] = []
+        self.sizes: list[Size] = []  #: By kind.
         self.sites: list[str] = []
         self.count = 1  #: The next task's number.
         self.tasks.ticket[1] = self.tasks.edges[1] = 1
@@ -115,6 +116,7 @@ class Graph:
 
     def define(self, kind: Kind) -> None:
         self.kinds.append(kind)
+        self.sizes.append(kind.size)
         self.unfinished.append(0)
 
     def inputs(self, task: int) -> list[int]:
@@ -147,6 +149,9 @@ class Graph:
 
     def describe(self, task: int) -> str:
         return f"{self.kinds[self.tasks.kind[task]].name} ({self.sites[self.tasks.site[task]]})"
+
+    def unfinished_sizes(self) -> dict[Size, None]:
+        return dict.fromkeys(compress(self.sizes, self.unfinished))
 
     def settled(self) -> int:
         """Return the first task that is neither done nor failed."""

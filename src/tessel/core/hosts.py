@@ -31,6 +31,8 @@ class Host:
     blocked: int = 0  #: The part of that which other jobs' long units have.
     load: int = 0  #: Cores claimed by the units that it has.
     bundled: int = 0  #: The part of that which is for bundles.
+    busy_gpus: int = 0  #: Claimed by the units that it has.
+    is_in_team: bool = False  #: See `core/teams.py`.
     kinds: set[int] = field(default_factory=set)
     last_words: dict[str, LateWrite] = field(default_factory=dict)  #: By helper: `Late.DIED`.
     strikes: int = 0

@@ -12,6 +12,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from statistics import median_low
 
+from tessel.core import teams
 from tessel.core.attempts import Unit
 from tessel.core.columns import gather
 from tessel.core.dispatch import Dispatcher
@@ -139,16 +140,10 @@ class Laggards:
         self._roster.refresh(host, now)
 
     def _can_do_without(self, host: Host) -> bool:
-        cores, memory = host.member.cores, host.member.memory
-        largest = [kind for kind in self._graph.kinds if kind.cores <= cores]
-        needed_cores = max([kind.cores for kind in largest], default=0)
-        needed_memory = max([kind.memory for kind in largest if kind.memory <= memory], default=0)
-        return any(
-            not other.slow
-            and other is not host
-            and other.member.cores >= needed_cores
-            and other.member.memory >= needed_memory
-            for other in self._placement.usable
+        others = [other for other in self._placement.usable if not other.slow and other is not host]
+        return bool(others) and all(
+            teams.among(size, others) or not teams.among(size, [*others, host])
+            for size in set(self._graph.sizes)
         )
 
     def _typical_longest(self, kind: int) -> float:

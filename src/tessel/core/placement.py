@@ -7,11 +7,11 @@ more than waiting. When cores idle and nothing is ready, queued units are taken 
 
 from collections.abc import Callable, Collection, Iterator
 
+from tessel.core import teams
 from tessel.core.hosts import Host
 from tessel.core.step import Outbox
 from tessel.protocol.nodes import Recall
-from tessel.protocol.sizes import format_size
-from tessel.protocol.work import Kind
+from tessel.protocol.work import Kind, Size
 
 _TRANSFER_BYTES_A_SECOND = 500e6
 _QUEUE_SECONDS = 0.01  # Of work for each core, beyond what is running.
@@ -31,14 +31,8 @@ def weight(kind: Kind, host: Host) -> int:
     return min(max(kind.cores, cores // max(1, host.member.memory // kind.memory)), cores)
 
 
-def describe_shortfall(kind: Kind, host: Host) -> str:
-    member = host.member
-    if kind.cores > member.cores:
-        return f"asks for cores={kind.cores} and the nodes have {member.cores}"
-    if kind.memory > member.memory:
-        asked, there = format_size(kind.memory), format_size(member.memory)
-        return f"asks for memory={asked} and the nodes have {there}"
-    return ""
+def _readiness(host: Host) -> tuple[bool, int, int]:
+    return host.slow, host.member.cores - host.open_cores + host.load, len(host.member.gpus)
 
 
 class Placement:
@@ -53,7 +47,7 @@ class Placement:
         self._queueing: dict[Host, None] = {}  # Those with more than they can run.
         self._shares: dict[Host, tuple[int, int]] = {}
         # For each claim that only some hosts can meet: those hosts, and the roomy ones among them.
-        self._large: dict[tuple[int, int], tuple[set[Host], dict[Host, None]] | None] = {}
+        self._large: dict[Size, tuple[set[Host], dict[Host, None]] | None] = {}
         self._next_rebalance = 0.0
         self._unit_seconds = _QUEUE_SECONDS  # A running mean.
 
@@ -80,7 +74,7 @@ class Placement:
         most = host.share * depth + host.bundled * _UNREPORTED
         for hosts, limit in (self.idle, open_cores), (self.roomy, most):
             hosts.pop(host, None)  # So that the longest unused comes first.
-            if usable and host.load < limit:
+            if usable and host.load < limit and not host.is_in_team:
                 hosts[host] = None
         for large, roomy in filter(None, self._large.values()):
             roomy.pop(host, None)
@@ -105,15 +99,26 @@ class Placement:
         """In cores: half of a host's usual share."""
         return self.cores // 2 // len(self.usable)
 
-    def fitting(self, kind: Kind) -> dict[Host, None]:
-        """Return the hosts with room that are large enough for a task, if any host is."""
-        claim = kind.cores, kind.memory
-        if claim not in self._large:
-            large = {host for host in self.usable if not describe_shortfall(kind, host)}
+    def fitting(self, size: Size) -> dict[Host, None]:
+        """Return the hosts that could take a task now. If it `needs_team`, they are the team."""
+        large, roomy = self._holding(size)
+        if not large:
+            free = (host for host in self.usable if not host.is_in_team)
+            return dict.fromkeys(teams.among(size, sorted(free, key=_readiness)))
+        if size.gpus:
+            return {h: None for h in roomy if h.busy_gpus + size.gpus <= len(h.member.gpus)}
+        return roomy
+
+    def needs_team(self, size: Size) -> bool:
+        return not self._holding(size)[0]
+
+    def _holding(self, size: Size) -> tuple[Collection[Host], dict[Host, None]]:
+        """Return the hosts that are each large enough for a task, and those of them with room."""
+        if size not in self._large:
+            large = {host for host in self.usable if host.member.size.holds(size)}
             roomy = {host: None for host in self.roomy if host in large}
-            self._large[claim] = (large, roomy) if 0 < len(large) < len(self.usable) else None
-        found = self._large[claim]
-        return found[1] if found else self.roomy
+            self._large[size] = (large, roomy) if len(large) < len(self.usable) else None
+        return self._large[size] or (self.usable, self.roomy)
 
     def choose(self, allowed: dict[Host, None], near: Near, size: int, seconds: float) -> Host:
         """Choose for a unit of `seconds`, whose largest input has `size` bytes and is `near`."""

@@ -13,12 +13,14 @@ takes that version's place in it, so consumers keep up with producers. Ahead of 
 
 import heapq
 from collections import Counter
+from collections.abc import Callable
 
 from tessel.core.estimates import Estimates
 from tessel.core.graph import Graph
 from tessel.core.outlook import Outlook
 from tessel.core.tables import READY
 from tessel.core.timings import Timings
+from tessel.protocol.work import Size
 
 _WORTH_FREEING_BYTES = 64 * 1024
 _URGENT_FREEING_BYTES = 2**20
@@ -29,6 +31,7 @@ _TASK_MASK = (1 << _TASK_BITS) - 1
 _READY_BYTE = bytes([READY])
 _AWAITED, _LOOSE_END = -(2**60), -(2**59)
 _PROBES = 2
+_MOST_PASSED = 100_000
 _STALE_ENTRIES = 4096
 _RESCAN_SECONDS, _RESCAN_SECONDS_A_CHAIN = 0.01, 2e-5
 
@@ -40,6 +43,7 @@ class ReadyQueue:
         self._graph, self._estimates, self._timings = graph, estimates, timings
         self._heap: list[int] = []  # Priority and task in one number. Stale entries are skipped.
         self._cursor = 1
+        self._passed: dict[Size, list[int]] = {}
         self._chains: dict[int, int] = {}  # Ready tasks with successors, and their priorities.
         self._freeing: dict[int, int] = {}  # The same, for the fourth group above.
         self._critical_seconds = float("inf")
@@ -64,7 +68,10 @@ class ReadyQueue:
         graph.readied.clear()
 
     def first(self) -> int:
-        """Return the best ready task, or 0. Taking it changes its state."""
+        """Return the best ready task that has not been passed over, or 0.
+
+        Taking it changes its state.
+        """
         heap, tasks = self._heap, self._graph.tasks
         if self._graph.readied:
             self.catch_up()
@@ -75,6 +82,37 @@ class ReadyQueue:
         if heap and heap[0] >> _TASK_BITS <= self._cursor:
             return heap[0] & _TASK_MASK
         return task if task > 0 else 0
+
+    def first_with_room(self, has_room: Callable[[Size], object]) -> int:
+        """Return the best ready task that some node could take now, or 0.
+
+        Those ahead of it are passed over, and keep their order in a heap for each size.
+        """
+        graph, state = self._graph, self._graph.tasks.state
+        while (task := self.first()) and not has_room(size := graph.sizes[graph.tasks.kind[task]]):
+            if sum(map(len, self._passed.values())) >= _MOST_PASSED:
+                task = 0
+                break
+            heapq.heappush(self._passed.setdefault(size, []), entry := self._entry(task))
+            if self._heap and self._heap[0] == entry:
+                heapq.heappop(self._heap)
+            else:
+                self._cursor += 1
+        if not self._passed:
+            return task
+        entries = [self._entry(task)] if task else []
+        for size, heap in list(self._passed.items()):
+            while heap and state[heap[0] & _TASK_MASK] != READY:
+                heapq.heappop(heap)
+            if not heap:
+                del self._passed[size]
+            elif has_room(size):
+                entries.append(heap[0])
+        return min(entries, default=0) & _TASK_MASK
+
+    def _entry(self, first: int) -> int:
+        is_in_heap = self._heap and self._heap[0] & _TASK_MASK == first
+        return self._heap[0] if is_in_heap else first << _TASK_BITS | first
 
     def hurry(self, task: int) -> None:
         """The script is waiting for this task."""
@@ -147,7 +185,7 @@ class ReadyQueue:
         if not priority:
             size, priority = self.frees(task)
             kind = tasks.kind[task]
-            is_probe = not self._estimates.samples[kind] and self._probes[kind] < _PROBES
+            is_probe = not self._estimates.is_timed(kind) and self._probes[kind] < _PROBES
             if is_probe:
                 self._probes[kind] += 1
             if is_probe or size >= _URGENT_FREEING_BYTES:

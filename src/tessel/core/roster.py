@@ -9,6 +9,7 @@ from tessel.core.graph import Graph
 from tessel.core.history import History
 from tessel.core.hosts import Halt, Host
 from tessel.core.processors import Processors
+from tessel.core.shortfalls import Shortfalls
 from tessel.core.step import Outbox
 from tessel.protocol.heads import JobRecord, Member, Needs
 from tessel.protocol.nodes import Attached, Usage
@@ -17,6 +18,7 @@ _GATHER_SECONDS = 0.5  # Work waits this long for every member, so that partners
 _SURVEY_SECONDS = 10.0  # Repair waits this long: a pack's holders may simply not have connected.
 _RETURN_SECONDS = 6.0  # After a break with all nodes, work waits this long for those that ran it.
 _NOTICE_SECONDS = 10.0
+_MUSTER_SECONDS = 1.0  # By then, nodes that were started with the job have all joined.
 _STRIKES_TO_AVOID = 4  # Only while it is benched: without work, it could never clear them.
 
 
@@ -41,6 +43,7 @@ class Roster:
         self._listed: list[Member] = []
         self.healthy: dict[Host, None] = {}
         self._claims = Claims(graph, dispatcher, self.healthy, outbox, job.id)
+        self._shortfalls = Shortfalls(graph, outbox)
         self._began = self._last_usable = now
         self.has_enough = False  #: Nodes, for work to go on.
         self._gathered = self._surveyed = self._all_low = False
@@ -49,6 +52,7 @@ class Roster:
     def on_members(self, members: list[Member], now: float) -> None:
         self._members = {member.name for member in members}
         self._listed = members
+        self._shortfalls.meet(members)
         for member in members:
             host = self._hosts.get(member.name)
             if host and host.member.address == member.address:
@@ -92,6 +96,7 @@ class Roster:
                 " or start the job afresh, with --fresh."
             )
         self._copies.join(host, attached.packs)
+        self._shortfalls.meet([host.member])
         if self.has_enough:
             self._processors.sort_out([host])
         self._claims.join(host)
@@ -155,6 +160,8 @@ class Roster:
         self._claims.borrow(now)
         self.cover_kinds()
         hosts = self._hosts.values()
+        if self.has_enough and self._listed and now - self._began > _MUSTER_SECONDS:
+            self._shortfalls.check(hosts, now)
         lack = self._processors.describe_lack(hosts) if self.has_enough and waiting else ""
         if lack and self.surveyed(now) and not self._processors.was_met:
             self._processors.choose_again(hosts)

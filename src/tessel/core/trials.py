@@ -7,7 +7,7 @@ from collections import Counter
 
 from tessel.core.graph import Graph
 from tessel.core.hosts import Host
-from tessel.core.placement import Placement, describe_shortfall, weight
+from tessel.core.placement import Placement, weight
 from tessel.core.step import Outbox
 from tessel.protocol.script import Tried, Try
 from tessel.protocol.work import HELPER_PREFIX, Trial
@@ -42,7 +42,7 @@ class Trials:
     def host_for(self, task: int, trial: Trial) -> Host | None:
         graph = self._graph
         kind, usable = graph.kinds[graph.tasks.kind[task]], self._placement.usable
-        hosts = [host for host in usable if not describe_shortfall(kind, host)] or [*usable]
+        hosts = [host for host in usable if host.member.size.holds(kind.size)] or [*usable]
         if trial in (Trial.BEFORE_OTHERS, Trial.AFTER_OTHERS) and self.kept_on in hosts:
             return self.kept_on
         return min(hosts, key=lambda host: host.load - host.open_cores, default=None)

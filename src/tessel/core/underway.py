@@ -1,5 +1,6 @@
 """The units that nodes have, and the cores and space that are set aside for them."""
 
+from tessel.core import teams
 from tessel.core.attempts import Unit
 from tessel.core.placement import Placement
 from tessel.core.space import Space
@@ -19,6 +20,7 @@ class Underway:
     def remove(self, unit: Unit) -> None:
         del self.units[unit.number]
         self._count(unit, -1)
+        teams.dismiss(unit, self._outbox)
 
     def cancel(self, unit: Unit) -> None:
         if unit.number in self.units and unit.host:
@@ -40,5 +42,10 @@ class Underway:
     def _count(self, unit: Unit, sign: int) -> None:
         assert unit.host is not None
         unit.host.bundled += sign * unit.cores if unit.pieces else 0
+        unit.host.busy_gpus += sign * unit.gpus
+        for host in unit.team:
+            host.is_in_team = sign > 0
+        for host in unit.team[:-1]:
+            self.placement.charge(host, sign * host.member.cores)
         self.placement.charge(unit.host, sign * unit.cores)
         self.space.expected_bytes += sign * unit.expected_bytes

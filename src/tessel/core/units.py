@@ -67,18 +67,18 @@ class Planner:
         self.alone: set[int] = set()  #: Tasks that may have crashed, and so get their own unit.
         self._checked = checked
         # Kinds can share a unit if they have the same class. 0 is for those that never share.
-        self._classes: list[tuple[int, int] | int] = []
+        self._classes: list[object] = []
         self._fits: dict[object, list[bool]] = {}  # By class, and then by kind.
         self._fuser = Fuser(graph, ready, estimates)
 
     def add_kind(self) -> None:
         kind = self._graph.kinds[-1]
-        self._classes.append(0 if kind.timeout else (kind.cores, kind.memory))
+        self._classes.append(0 if kind.timeout else (kind.cores, kind.memory, kind.gpus))
         self._fits.clear()
 
     def is_plain(self, kind: int) -> bool:
         """Whether its tasks take one core, and have no limits to enforce."""
-        return self._classes[kind] == (1, 0)
+        return self._classes[kind] == (1, 0, None)
 
     def plan(self, first: int, placement: Placement, *, single: bool, bundled: bool) -> Plan:
         """Take `first`, which is ready, and what should go with it."""
@@ -103,7 +103,8 @@ class Planner:
             )
             pieces.append((tasks, seconds))
             taken += len(tasks)
-            seconds = seconds if self._estimates.samples[graph.tasks.kind[task]] else _PIECE_SECONDS
+            if not self._estimates.is_timed(graph.tasks.kind[task]):
+                seconds = _PIECE_SECONDS
             if seconds < often:  # Or else waiting for each other would only delay their chains.
                 seconds = max(min(seconds, _LONG_PIECE_SECONDS), seconds / _LONG_PIECE_DISCOUNT)
             work -= seconds

@@ -4,6 +4,8 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+from tessel.system import devices
+
 _CGROUPS = Path("/sys/fs/cgroup")
 _CPU_FILES_V1 = "cpu.cfs_quota_us", "cpu.cfs_period_us"
 _MEMORY_FILES_V1 = ("memory.limit_in_bytes",)
@@ -41,6 +43,11 @@ def share(whole: int, node: str, sharers: list[str]) -> int:
         return whole
     part, remainder = divmod(whole, len(sharers))
     return max(1, part + (sharers.index(node) < remainder))
+
+
+def share_of_gpus(node: str, sharers: list[str]) -> tuple[str, ...]:
+    found = tuple(devices.usable(os.environ))
+    return found[sharers.index(node) :: len(sharers)] if node in sharers else found
 
 
 def _cgroup_limits(controller: str, *files: str) -> Iterator[list[str]]:

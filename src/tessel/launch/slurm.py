@@ -1,4 +1,4 @@
-"""Members on the machines of the Slurm allocation that we are in, as one job step.
+"""Members on the machines of the Slurm allocation that we are in, as a job step.
 
 The cluster's directory must be on a filesystem that they share. Nothing in it is tied to a machine
 or a port, so the next allocation takes over the same members, with their data, wherever it runs.
@@ -24,6 +24,8 @@ _NARROWING = (
 )
 #: One task that runs out of memory must not end the step. An older srun would refuse the option.
 _SPARING = {"SLURM_OOM_KILL_STEP": "0"}
+#: These describe a heterogeneous job as a whole, or the machine that runs its script.
+_OF_WHOLE = re.compile(r"SLURM_(.*_)?(HET|PACK)_|SLURM_(GPUS|MEM)|.*_VISIBLE_DEVICES$")
 
 
 def allocation() -> tuple[str, list[Machine]]:
@@ -31,7 +33,7 @@ def allocation() -> tuple[str, list[Machine]]:
     job = os.environ.get("SLURM_JOB_ID")
     if not job:
         raise ClusterError("--slurm works inside an allocation; run it under sbatch or salloc")
-    names = _machines_of(job)
+    names = list(_machines_of(job))
     if not names:
         raise ClusterError(f"SLURM_JOB_ID is {job}, but Slurm is running no such job")
     listing = _run("scontrol", "--all", "--oneliner", "show", "node", ",".join(names))
@@ -39,14 +41,20 @@ def allocation() -> tuple[str, list[Machine]]:
     return job, [Machine(name, address=addresses.get(name, name)) for name in names]
 
 
-def _machines_of(job: str | None) -> list[str]:
-    """Return those that a job has now. SLURM_JOB_NODELIST goes on naming one that it has lost."""
-    listing = _run("squeue", "--noheader", "--all", "--states=RUNNING", "--format=%A %N")
-    for line in listing.splitlines():
-        number, _, machines = line.partition(" ")
-        if number == job:
-            return _run("scontrol", "show", "hostnames", machines).split()
-    return []
+def _machines_of(job: str | None) -> dict[str, str]:
+    """Return those that a job has now. SLURM_JOB_NODELIST goes on naming one that it has lost.
+
+    In a heterogeneous job each comes with its component's number, since a step lies within one.
+    """
+    listing = _run("squeue", "--noheader", "--all", "--states=RUNNING", "--format=%A %i %N")
+    found: dict[str, str] = {}
+    for line in sorted(listing.splitlines()):
+        number, name, machines = line.split(" ", 2)
+        leader, _, group = name.partition("+")
+        if job in (number, leader):
+            for machine in _run("scontrol", "show", "hostnames", machines).split():
+                found.setdefault(machine, group)
+    return found
 
 
 class SlurmLauncher(Launcher):
@@ -63,31 +71,36 @@ class SlurmLauncher(Launcher):
         machines, log_file = self._machines(), self.cluster.log_file("srun")
         log_file.parent.mkdir(mode=0o700, exist_ok=True)
         log_file.unlink(missing_ok=True)  # An earlier step may still be writing to it.
-        with log_file.open("wb") as log:
-            step = subprocess.Popen(
-                self._step("step", machines),
-                env=_environment(),
-                cwd=self.cluster.path,
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                start_new_session=True,
-            )
+        with log_file.open("ab") as log:
+            steps = [
+                subprocess.Popen(
+                    self._step("step", group, names),
+                    env=_environment(group),
+                    cwd=self.cluster.path,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                )
+                for group, names in self._by_group().items()
+            ]
         deadline = time.monotonic() + _START_SECONDS
         while True:
-            ended, said = step.poll() is not None, log_file.read_text(errors="replace")
+            ended = not steps or any(step.poll() is not None for step in steps)
+            said = log_file.read_text(errors="replace")
             if said.count(STARTED) >= len(machines):
                 return {}
             if ended or time.monotonic() > deadline:
-                step.terminate()
+                for step in steps:
+                    step.terminate()
                 raise ClusterError(f"srun did not start the members: {said.strip()[-2000:]}")
             time.sleep(0.05)
 
     def stop(self) -> None:
-        if machines := self._machines() & self._granted():
-            if "SLURM_JOB_ID" in os.environ:
-                self.check_free()
-            _run(*self._step("stop", machines))
+        if (groups := self._by_group()) and "SLURM_JOB_ID" in os.environ:
+            self.check_free()
+        for group, names in groups.items():
+            _run(*self._step("stop", group, names), group=group)
         super().stop()
 
     def check_free(self) -> None:
@@ -108,10 +121,20 @@ class SlurmLauncher(Launcher):
     def _machines(self) -> set[str]:
         return {plan.machine for plan in self.cluster.settings().members.values()}
 
-    def _step(self, action: str, machines: set[str]) -> list[str]:
+    def _by_group(self) -> dict[str, set[str]]:
+        """Return the members' machines that the job still has."""
+        groups: dict[str, set[str]] = {}
+        machines = self._machines()
+        for name, group in _machines_of(self.cluster.settings().allocation).items():
+            if name in machines:
+                groups.setdefault(group, set()).add(name)
+        return groups
+
+    def _step(self, action: str, group: str, machines: set[str]) -> list[str]:
         return [
             "srun",
             f"--jobid={self.cluster.settings().allocation}",
+            *([f"--het-group={group}"] if group else ()),
             "--job-name=tessel",
             f"--nodelist={','.join(sorted(machines))}",
             f"--nodes={len(machines)}",
@@ -126,18 +149,24 @@ class SlurmLauncher(Launcher):
         ]
 
 
-def _environment() -> dict[str, str]:
-    """Return ours, without what would narrow a step, or filter the jobs that squeue lists."""
-    return {
-        name: value
-        for name, value in os.environ.items()
-        if name not in _NARROWING and not name.startswith("SQUEUE_")
-    } | _SPARING
+def _environment(group: str) -> dict[str, str]:
+    """Return ours, without what would narrow a step, or filter the jobs that squeue lists.
+
+    For a component of a heterogeneous job, it describes that as a job by itself.
+    """
+    ours = dict(os.environ)
+    if group:
+        suffix = f"_HET_GROUP_{group}"
+        varying = {name.partition("_HET_GROUP_")[0] for name in ours if "_HET_GROUP_" in name}
+        its = {name.removesuffix(suffix): ours[name] for name in ours if name.endswith(suffix)}
+        ours = {k: v for k, v in ours.items() if k not in varying and not _OF_WHOLE.match(k)} | its
+    kept = {k: v for k, v in ours.items() if k not in _NARROWING and not k.startswith("SQUEUE_")}
+    return kept | _SPARING
 
 
-def _run(*command: str) -> str:
+def _run(*command: str, group: str = "") -> str:
     result = subprocess.run(
-        command, env=_environment(), stdin=subprocess.DEVNULL, capture_output=True, text=True
+        command, env=_environment(group), stdin=subprocess.DEVNULL, capture_output=True, text=True
     )
     if result.returncode:
         raise ClusterError(f"{command[0]} failed: {result.stderr.strip()}")

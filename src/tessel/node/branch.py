@@ -59,7 +59,7 @@ class Branch:
 
     def _opened(self, connection: Connection) -> None:
         self._peers = Peers(self._credentials)
-        self._cores = BorrowedCores(self._member.cores, self._member.memory, connection.send)
+        self._cores = BorrowedCores(self._member, connection.send)
         self._cores.now = time.monotonic()
         self._node = Node(self._member, self._directory, self._peers, self._cores)
         connection.on_message = self._on_node
@@ -67,8 +67,8 @@ class Branch:
     def _on_node(self, message: wire.ToBranch) -> None:
         self._unheard_ticks = 0
         match message:
-            case wire.Started(booking):
-                self._cores.on_started(booking)
+            case wire.Started(booking, devices):
+                self._cores.on_started(booking, devices)
             case wire.Standing():
                 self._cores.standing = message
                 self._directory.others_bytes = message.others_bytes

@@ -1,7 +1,8 @@
-"""Sharing one node's cores and memory between the jobs that use it.
+"""Sharing one node's cores, memory and GPUs between the jobs that use it.
 
 Whenever cores are free, the user who has the fewest for the size of their claims goes next. If that
 user's first unit doesn't fit, nothing else starts until it does, so a wide task never starves.
+One that lacks GPUs holds up only the others that want some.
 
 A running unit is never stopped, so a job that let go of a core for a moment could lose it for
 twenty minutes. A long unit therefore starts on *probation* if a job that would have come before it
@@ -28,6 +29,8 @@ class Booking:
     run: Run
     cores: int
     memory: int
+    gpus: int = 0
+    devices: list[str] = field(default_factory=list)  #: Those that it has.
     since: float = 0.0  #: When it got its cores,
     seconds: float = 0.0  #: and how long it was then expected to keep them.
     started: bool = False
@@ -62,9 +65,10 @@ class Tenant:
 
 
 class Cores:
-    def __init__(self, cores: int, memory: int) -> None:
+    def __init__(self, cores: int, memory: int, devices: tuple[str, ...] = ()) -> None:
         self.tenants: list[Tenant] = []
-        self.cores, self.memory = cores, memory
+        self.cores, self.memory, self.devices = cores, memory, devices
+        self._free_devices = list(devices)
         self.busy_cores = 0
         self._busy_memory = 0
         self._by_user: Counter[str] = Counter()
@@ -104,13 +108,14 @@ class Cores:
     def hand_over(self, booking: Booking, tenant: Tenant) -> None:
         """Count a running unit as another tenant's."""
         self._vacate(self._holders[booking], booking)
-        self._holders[booking] = tenant
-        self._charge(tenant, booking.cores, booking.memory)
+        self._hold(tenant, booking)
 
     def fill(self) -> None:
         """Start what fits."""
         while self.busy_cores < self.cores or self._on_probation:
             waiting = [tenant for tenant in self.tenants if tenant.queue and tenant.first()]
+            if len(self._free_devices) < len(self.devices):
+                waiting = self._with_devices(waiting)
             if not waiting:
                 return
             tenant = waiting[0] if len(waiting) == 1 else min(waiting, key=self._rank)
@@ -129,8 +134,8 @@ class Cores:
             booking.seconds = booking.run.seconds or self._oldest_age(tenant)
             wait = booking.seconds > _LONG_SECONDS and self._ahead_of(tenant, 0)
             tenant.served_at, tenant.stalled_until = self.now, 0.0
-            booking.since, self._holders[booking] = self.now, tenant
-            self._charge(tenant, booking.cores, booking.memory)
+            booking.since, booking.devices = self.now, self._free_devices[: booking.gpus]
+            self._hold(tenant, booking)
             if wait:
                 self._on_probation[booking] = tenant
             else:
@@ -198,9 +203,25 @@ class Cores:
                 return True
         return False
 
+    def _with_devices(self, waiting: list[Tenant]) -> list[Tenant]:
+        """Leave out those that want GPUs, but for the first in rank if there are enough for it."""
+        first = min((t for t in waiting if t.queue[0].gpus), key=self._rank, default=None)
+        if first and first.queue[0].gpus > len(self._free_devices):
+            first = None
+        return [tenant for tenant in waiting if tenant is first or not tenant.queue[0].gpus]
+
+    def _hold(self, tenant: Tenant, booking: Booking) -> None:
+        self._holders[booking] = tenant
+        self._charge(tenant, booking.cores, booking.memory)
+        for device in booking.devices:
+            self._free_devices.remove(device)
+
     def _vacate(self, tenant: Tenant, booking: Booking) -> None:
         del self._holders[booking]
         self._on_probation.pop(booking, None)
+        if booking.devices:
+            free = self._free_devices + booking.devices
+            self._free_devices = sorted(free, key=self.devices.index)
         self._charge(tenant, -booking.cores, -booking.memory)
 
     def _rank(self, tenant: Tenant) -> tuple[float, float]:

@@ -36,10 +36,11 @@ def run_node(
     machine: str = socket.gethostname(),
     store_limit: int = 0,
     local: Path | None = None,
+    gpus: tuple[str, ...] = (),
 ) -> None:
     """Serve until SIGTERM, then end the process."""
     directory = DataDirectory(data_dir.absolute(), store_limit, local)
-    member = Member(name, machine, (host, port), slots, memory, processor=processor.kind())
+    member = Member(name, machine, (host, port), slots, memory, False, processor.kind(), gpus)
 
     async def serve() -> None:
         stop = asyncio.Event()
@@ -75,7 +76,7 @@ async def serve_node(
         return branches.add_to(node.status())
 
     credentials, (host, _) = cluster.credentials(), member.address
-    peers, cores = Peers(credentials), Cores(member.cores, member.memory)
+    peers, cores = Peers(credentials), Cores(member.cores, member.memory, member.gpus)
     _, port = await listen(member.address, credentials, ToAnyNode, opened, peers.give, on_card)
     member = msgspec.structs.replace(member, address=(host, port))
     node = Node(member, directory, peers, cores)

@@ -46,7 +46,7 @@ class Node:
     ) -> None:
         self._name, self._address = member.name, member.address
         self._machine_name = member.machine
-        self._cores = cores or Cores(member.cores, member.memory)
+        self._cores = cores or Cores(member.cores, member.memory, member.gpus)
         self._machine, self._network = machine, network
         self._jobs: dict[str, JobData] = {}
         self._orphans: dict[str, Orphans] = {}  # Of those jobs.

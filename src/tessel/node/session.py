@@ -21,7 +21,18 @@ from tessel.protocol import nodes as wire
 from tessel.protocol.framing import Address, Message
 from tessel.protocol.nodes import Cause, Extent, Ran, Returned, Usage
 from tessel.protocol.offers import ORPHANS_PIPE, WORTH_KEEPING_SECONDS, Adopt, Decline
-from tessel.protocol.work import GIVE_UP, Corrupt, Define, Feed, Finished, Full, Kind, Outcome, Work
+from tessel.protocol.work import (
+    GIVE_UP,
+    Corrupt,
+    Define,
+    Feed,
+    Finished,
+    Full,
+    Kind,
+    Outcome,
+    Size,
+    Work,
+)
 from tessel.store.parts import remove_files
 from tessel.store.transfer import Network
 
@@ -72,6 +83,8 @@ class Session:
         self._kinds: dict[int, Kind] = {}
         self._bookings: dict[int, Booking] = {}
         self._attempts: dict[int, Attempt] = {}  # Of those units.
+        self._half_ready: set[int] = set()  # Those with a team that lack inputs or a Reserve.
+        self._reserved: dict[int, Booking] = {}  # For other nodes' units.
         # By first extent: stored outcomes that are worth offering, with when they began.
         self._unrecorded: dict[Extent, tuple[Attempt, Outcome, list[Extent], float]] = {}
         self._packs = OpenPacks(data.shelf, self._make_writer)
@@ -92,6 +105,8 @@ class Session:
                 for run, attempt in self._bundles.unpack(whole):
                     self._attempts[run.unit] = attempt
                     self._book(run)
+            case wire.Reserve(unit):
+                self._reserve(unit)
             case wire.Free():
                 self.data.free(message)
                 for extent in message.extents if self._unrecorded else ():
@@ -191,10 +206,14 @@ class Session:
         for unit, booking in list(self._bookings.items()):
             # A lane is nothing without the others.
             run = booking.run
-            if booking.started and not (run.crew or run.is_beside or run.trial):
+            if booking.started and not (
+                run.crew or run.is_beside or run.trial or self._needs_team(run)
+            ):
                 orphans.take_running(self._attempts[unit], self._workers, unit, booking)
             else:
                 self._end_unit(unit)
+        for booking in self._reserved.values():
+            self._cores.release(booking)
         for attempt, finished in self._bundles.close():
             orphans.take_finished(attempt, finished, self._began(finished.outcome))
         for kept in self._unrecorded.values():
@@ -209,8 +228,12 @@ class Session:
         self.line.send(wire.Probed(reached, number))
 
     def _book(self, run: wire.Run) -> None:
-        kind, cores = self._kinds[run.kind], self._cores
-        booking = Booking(run, min(kind.cores, cores.cores), min(kind.memory, cores.memory))
+        kind, cores = self._kinds[run.kind], self._spare if run.is_beside else self._cores
+        size = Size(cores.cores, cores.memory) if run.team else kind.size
+        # A trial makes do with one node, however wide its task is.
+        booking = Booking(
+            run, min(size.cores, cores.cores), min(size.memory, cores.memory), size.gpus
+        )
         self._bookings[run.unit] = booking
         if run.crew:
             self.feeds.booked(run.unit)
@@ -225,7 +248,7 @@ class Session:
             self._spare.enqueue(self._spare.tenants[0], booking)
             return
         if not missing:
-            self._cores.enqueue(self._tenant, booking)
+            self._enqueue(booking)
             return
         unit, transfers = booking.run.unit, self.data.transfers
         self._release(unit)
@@ -235,11 +258,36 @@ class Session:
         else:
             self._return(Returned(unit, Cause.NO_INPUT, missing=missing[0]))
 
+    def _reserve(self, unit: int) -> None:
+        if unit in self._bookings:
+            self._enqueue(self._bookings[unit])
+            return
+        cores, nothing = self._cores, wire.Run(unit, 0, [], b"", urgent=False)
+        self._reserved[unit] = Booking(nothing, cores.cores, cores.memory)
+        cores.enqueue(self._tenant, self._reserved[unit])
+
+    def _enqueue(self, booking: Booking) -> None:
+        if booking.run.team and booking.run.unit not in self._half_ready:
+            self._half_ready.add(booking.run.unit)
+        else:
+            self._cores.enqueue(self._tenant, booking)
+
+    def _needs_team(self, run: wire.Run) -> bool:
+        """Whether it uses more of the other nodes than their cores, which it can share."""
+        return bool(run.team and run.team.devices and self._kinds[run.kind].gpus)
+
     def _start(self, booking: Booking) -> None:
         run, locate = booking.run, self.data.transfers.locate
+        if run.unit in self._reserved:
+            self.line.send(wire.Reserved(run.unit))
+            return
+        kind = self._kinds[run.kind]
         work = Work.of(run.body, (locate(want.extent) for want in run.inputs))
         work.trial, work.wants_new_worker = run.trial, run.wants_new_worker
-        self._workers.start(run.unit, self._kinds[run.kind], work)
+        if kind.gpus is not None:
+            devices = [*self._cores.devices, *run.team.devices] if run.team else booking.devices
+            work.devices = devices[: kind.gpus]
+        self._workers.start(run.unit, kind, work)
         if run.crew:
             self.feeds.started(run.unit)
             give_up = partial(self.feeds.deliver, [run.unit], Feed([], GIVE_UP, b""))
@@ -272,7 +320,8 @@ class Session:
 
     def _give_back(self, cores: int, widest: int) -> None:
         waiting = [b for b in self._bookings.values() if not b.started and b.cores <= widest]
-        for booking in reversed([b for b in waiting if not (b.run.is_beside or b.run.trial)]):
+        movable = [b for b in waiting if not (b.run.is_beside or b.run.trial or b.run.team)]
+        for booking in reversed(movable):
             if cores <= 0:
                 break
             cores -= booking.cores
@@ -283,6 +332,8 @@ class Session:
     def _cancel(self, units: list[int]) -> None:
         for unit in filter(self._bookings.__contains__, units):
             self._end_unit(unit)
+        for unit in filter(self._reserved.__contains__, units):
+            self._cores.release(self._reserved.pop(unit))
         self._orphans.cancel(units)
         self._cores.fill()
         self._spare.fill()
@@ -295,6 +346,7 @@ class Session:
     def _release(self, unit: int) -> None:
         self.feeds.ended(unit)
         del self._attempts[unit]
+        self._half_ready.discard(unit)
         booking = self._bookings.pop(unit)
         (self._spare if booking.run.is_beside else self._cores).release(booking)
 

@@ -6,14 +6,15 @@ from collections.abc import Callable
 from tessel.node.cores import Booking, Cores, Tenant
 from tessel.protocol import branches as wire
 from tessel.protocol.framing import Message, ProtocolError
+from tessel.protocol.heads import Member
 from tessel.protocol.nodes import Run
 
 
 class BorrowedCores(Cores):
     """A branch's end. The node decides what starts."""
 
-    def __init__(self, cores: int, memory: int, send: Callable[[Message], None]) -> None:
-        super().__init__(cores, memory)
+    def __init__(self, member: Member, send: Callable[[Message], None]) -> None:
+        super().__init__(member.cores, member.memory, member.gpus)
         self._send, self._counter = send, itertools.count()
         self._numbers: dict[Booking, int] = {}
         self._waiting: dict[int, tuple[Tenant, Booking]] = {}
@@ -37,7 +38,7 @@ class BorrowedCores(Cores):
     def enqueue(self, tenant: Tenant, booking: Booking) -> None:
         number = self._numbers[booking] = next(self._counter)
         self._waiting[number] = tenant, booking
-        needs = booking.cores, booking.memory, booking.run.seconds
+        needs = booking.cores, booking.memory, booking.run.seconds, booking.gpus
         self._send(wire.Queued(id(tenant), number, *needs))
 
     def release(self, booking: Booking) -> None:
@@ -50,10 +51,10 @@ class BorrowedCores(Cores):
     def hand_over(self, booking: Booking, tenant: Tenant) -> None:
         self._send(wire.HandedOver(id(tenant), self._numbers[booking]))
 
-    def on_started(self, number: int) -> None:
+    def on_started(self, number: int, devices: list[str]) -> None:
         if number in self._waiting:
             tenant, booking = self._waiting.pop(number)
-            booking.since = self.now
+            booking.since, booking.devices = self.now, devices
             self._start(tenant, booking)
 
     def share(self, tenant: Tenant) -> int:
@@ -79,9 +80,12 @@ class LentCores:
             case wire.Left(tenant):
                 cores.leave(self._tenant(tenant))
                 del self._tenants[tenant]
-            case wire.Queued(tenant, number, width, memory, seconds) if number not in bookings:
+            case wire.Queued(tenant, number, width, memory, seconds, gpus) if (
+                number not in bookings
+            ):
                 run = Run(number, 0, [], b"", urgent=False, seconds=seconds)
-                bookings[number] = Booking(run, min(width, cores.cores), min(memory, cores.memory))
+                size = min(width, cores.cores), min(memory, cores.memory)
+                bookings[number] = Booking(run, *size, min(gpus, len(cores.devices)))
                 cores.enqueue(self._tenant(tenant), bookings[number])
             case wire.HandedOver(tenant, number) if number in bookings and bookings[number].started:
                 cores.hand_over(bookings[number], self._tenant(tenant))
@@ -114,4 +118,4 @@ class LentCores:
         return self._tenants[number]
 
     def _on_start(self, booking: Booking) -> None:
-        self._send(wire.Started(booking.run.unit))
+        self._send(wire.Started(booking.run.unit, booking.devices))

@@ -57,6 +57,7 @@ class _Worker:
     defined: int = 0  # How many definitions it has been sent.
     unit: int | None = None
     kind: Kind | None = None
+    devices: list[str] | None = None
     timers: dict[str, asyncio.TimerHandle] = field(default_factory=dict)
     idle_since: float = 0.0
     is_spent: bool = False
@@ -123,7 +124,8 @@ class WorkerPool:
             worker = self._by_unit[unit] = _Worker(-1, unit=unit)
             self._loop.call_soon(self._lose, worker, Cause.FULL, f"cannot start a worker: {error}")
             return
-        worker.unit, worker.kind = unit, kind
+        worker.unit, worker.kind, worker.devices = unit, kind, work.devices
+        worker.is_spent = bool(work.devices)  # Only its end frees all that it has on them.
         helpers = helpers_bytes(worker.pid) if kind.memory and worker.pid else 0
         self._by_unit[unit] = worker
         for definition in self._definitions[worker.defined :]:
@@ -166,8 +168,9 @@ class WorkerPool:
         if work.trial is Trial.AFTER_OTHERS and self._kept:
             kept, self._kept = self._kept, None
             return kept
-        if self._idle and not (work.trial or work.wants_new_worker):
-            return self._idle.pop()
+        for at in () if work.trial or work.wants_new_worker else reversed(range(len(self._idle))):
+            if self._idle[at].devices == work.devices:  # A process looks for GPUs only once.
+                return self._idle.pop(at)
         if len(self._idle) > _FEW_IDLE and not work.trial:
             self._end(self._idle[0])
         return self._fork()

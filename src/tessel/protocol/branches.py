@@ -41,6 +41,7 @@ class Queued(Message):
     cores: Amount
     memory: Annotated[int, msgspec.Meta(ge=0)]
     seconds: Measure
+    gpus: Amount = 0
 
 
 class HandedOver(Message):
@@ -65,6 +66,7 @@ class Report(Message):
 
 class Started(Message):
     booking: int
+    devices: list[str]
 
 
 class Standing(Message):

@@ -12,6 +12,7 @@ from tessel.protocol.accounts import Admission
 from tessel.protocol.framing import Address, Message, Record
 from tessel.protocol.insight import Insight
 from tessel.protocol.job_names import Folder
+from tessel.protocol.work import Size
 from tessel.system.runs import Runner
 
 MAX_ENTRY_BYTES = 2**20
@@ -33,6 +34,11 @@ class Member(_Fixed, frozen=True):
     memory: int
     draining: bool = False  #: It is about to leave: move its data, and give it no more work.
     processor: str = ""  #: See `tessel.system.processor`.
+    gpus: tuple[str, ...] = ()  #: See `tessel.system.devices`.
+
+    @property
+    def size(self) -> Size:
+        return Size(self.cores, self.memory, len(self.gpus))
 
 
 class JobRecord(Record):

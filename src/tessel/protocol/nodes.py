@@ -112,6 +112,12 @@ class Crew(Record):
     patience: float  #: How long after its start it may go on waiting for them.
 
 
+class Team(Record):
+    """The other nodes of a unit that takes several whole ones. See `core/teams.py`."""
+
+    devices: list[str]  #: Theirs that its worker can use too.
+
+
 class Run(Message):
     unit: int
     kind: int  #: Whose claims and limits apply.
@@ -128,6 +134,13 @@ class Run(Message):
     is_beside: bool = False  #: It is short and others hang on it, so it need not wait for a slot.
     trial: Trial = Trial.NONE
     wants_new_worker: bool = False
+    team: Team | None = None  #: With one, it queues only once a Reserve has come.
+
+
+class Reserve(Message):
+    """Queue for the whole node. If the unit is another node's, keep it until a Cancel."""
+
+    unit: int
 
 
 class Cancel(Message):
@@ -275,7 +288,7 @@ class Found(Record):
 
 Request = Read | Keep | Echo | Place | Tail | Find
 _Orders = Claim | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard | Probe
-FromMaster = Define | Steer | Shown | Stop | Recorded | Adopt | Decline | _Orders
+FromMaster = Define | Steer | Shown | Stop | Recorded | Adopt | Decline | Reserve | _Orders
 ToNode = Attach | Ping | FromMaster | Read | Keep | Echo | Place | Relay
 
 
@@ -303,6 +316,12 @@ class Ran(Message):
     outcome: Outcome
     extents: list[Extent]  #: One for each part. The outcome counts in each of their packs.
     small: bytes | None  #: The first part, if it is short, for the master to pass on.
+
+
+class Reserved(Message):
+    """The whole node is now kept for another node's unit."""
+
+    unit: int
 
 
 class Split(Message):
@@ -396,6 +415,7 @@ FromNode = (
     | NoRoom
     | Lapsed
     | Split
+    | Reserved
     | Ran
     | Returned
     | Stored

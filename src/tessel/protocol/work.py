@@ -9,6 +9,7 @@ negative numbers.
 import re
 from collections.abc import Iterable
 from enum import IntEnum
+from typing import NamedTuple
 
 import msgspec
 
@@ -72,6 +73,23 @@ class Kind(Record):
     retries: int = 0
     is_pure: bool = False  #: Equal calls are sure to give equal results.
     environment: int = 0  #: The master adds a digest of the variables that count.
+    gpus: int | None = None  #: With None, it claims none and sees all that its node does.
+    duration: float = 0.0  #: The seconds that the user expects a call to take, or 0.
+
+    @property
+    def size(self) -> "Size":
+        return Size(self.cores, self.memory, self.gpus or 0)
+
+
+class Size(NamedTuple):
+    """What a call claims, or what nodes have."""
+
+    cores: int = 1
+    memory: int = 0
+    gpus: int = 0
+
+    def holds(self, other: "Size") -> bool:
+        return self.cores >= other.cores and self.memory >= other.memory and self.gpus >= other.gpus
 
 
 class Call(Record):
@@ -175,6 +193,7 @@ class Work(Message):
     files: list[str] = msgspec.field(default_factory=list)
     trial: Trial = Trial.NONE
     wants_new_worker: bool = False
+    devices: list[str] | None = None  #: The GPUs that it may see. A worker's never change.
 
     @classmethod
     def of(cls, body: bytes, extents: Iterable[tuple[str, int]]) -> "Work":

@@ -1,5 +1,6 @@
 """The public functions, other than `task`."""
 
+import operator
 import sys
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -7,6 +8,7 @@ from typing import Any, TypeVar, cast
 
 from tessel.intercept import observer
 from tessel.script import engine, mapping
+from tessel.script.ranks import command
 from tessel.values import untracked as untracked_paths
 
 T = TypeVar("T")
@@ -37,6 +39,20 @@ def map(function: Callable[..., T], /, *iterables: Iterable[Any]) -> list[T]:
     if (callee := mapping.as_task(function)) is None:
         return [function(*arguments) for arguments in calls]
     return engine.get().map(callee, calls, sys._getframe(1))
+
+
+def mpirun(ranks: int) -> list[str]:
+    """Return the words that start an MPI program on this task's own cores.
+
+    Use them as in `subprocess.run([*tessel.mpirun(8), "./model"])`. The ranks share the task's
+    threads evenly.
+    """
+    problem = f"tessel.mpirun({ranks!r}): the ranks must be a whole number above 0"
+    if isinstance(ranks, bool) or not hasattr(ranks, "__index__"):
+        raise TypeError(problem)
+    if operator.index(ranks) < 1:
+        raise ValueError(problem)
+    return command(operator.index(ranks))
 
 
 def put(value: T) -> T:

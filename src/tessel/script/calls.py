@@ -68,17 +68,9 @@ class Prepared:
     __slots__ = ("compared", "forms", "lines", "packed", "results", "returned", "returned_array")
 
     def __init__(self, task: Task, packer: Packer) -> None:
-        cores, memory, timeout, retries, returns = task.options
-        self.results = returns or 1
-        self.packed = packer.task(
-            task.function,
-            results=self.results,
-            split=self.results > 1,
-            cores=cores,
-            memory=memory,
-            timeout=timeout,
-            retries=retries,
-        )
+        options = task.options._asdict()
+        self.results = results = options.pop("returns") or 1
+        self.packed = packer.task(task.function, results=results, split=results > 1, **options)
         code = getattr(task.function, "__code__", None)
         #: The parameter whose argument is sure to be the result: always, and if it is an array.
         self.returned = self.returned_array = None

@@ -1,17 +1,18 @@
 """The `task` decorator."""
 
+import datetime
 import functools
 import inspect
-import math
 import types
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, overload
+from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 from tessel.cpython._calling import calling_frame
-from tessel.protocol.sizes import parse_size
 from tessel.script import engine
+from tessel.script.task_options import Options as Options
+from tessel.script.task_options import check
 from tessel.usercode.modes import Parameters, Shape
-from tessel.values import hooks
+from tessel.values import hooks, variants
 
 if TYPE_CHECKING:
     from tessel.script.calls import Line, Prepared
@@ -19,17 +20,7 @@ if TYPE_CHECKING:
 Function = TypeVar("Function", bound=Callable[..., Any])
 __tessel__ = None  # The gate lets futures through to functions whose module has this name.
 
-_LIMITS = {"cores": (1, 1024), "retries": (0, 10**6), "returns": (0, 10**6)}
-_MAX_MEMORY = 64 * 10**12
 LAZY = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
-
-
-class Options(NamedTuple):
-    cores: int = 1
-    memory: int = 0
-    timeout: float = 0.0
-    retries: int = 0
-    returns: int | None = None
 
 
 class Task:
@@ -93,6 +84,8 @@ def task(
     timeout: float | None = None,
     retries: int = 0,
     returns: int | None = None,
+    gpus: int | None = None,
+    duration: float | str | datetime.timedelta | None = None,
 ) -> Callable[[Function], Function]: ...
 def task(function: Any = None, /, **given: Any) -> Any:
     """Make calls of a function run on the cluster. Each returns a future at once.
@@ -100,8 +93,11 @@ def task(function: Any = None, /, **given: Any) -> Any:
     `cores` is how many cores and math-library threads a call gets, `memory` how much it needs (such
     as "8GB"), `timeout` how many seconds it may take, and `retries` how often it is run again after
     it raises or crashes. With `returns=n`, a call gives n futures, one for each item of its result.
+    `gpus` is how many devices it has to itself, and `duration` how long it is expected to take.
+
+    `f.options(cores=8)(x)` changes any of these for one call.
     """
-    options = _check_options(given)
+    options = check(given)
     if function is None:
         return functools.partial(_decorate, options=options)
     return _decorate(function, options)
@@ -116,11 +112,19 @@ def _decorate(function: Any, options: Options) -> Any:
         raise TypeError(
             f"@task takes a function, not {function!r}; give options by name, as in @task(cores=4)"
         )
-    # A generator or coroutine does its work after the call, in the script.
-    if hooks.in_worker or getattr(getattr(function, "__code__", None), "co_flags", 0) & LAZY:
-        return function
     if getattr(function, "__tessel_function__", None) is getattr(function, "__wrapped__", False):
         function = function.__wrapped__
+    variants.note_task(function)
+    # A generator or coroutine does its work after the call, in the script.
+    if hooks.in_worker or getattr(getattr(function, "__code__", None), "co_flags", 0) & LAZY:
+        return variants.run_inline(function)
+    return _variant(function, options, {})
+
+
+def _variant(function: Any, options: Options, made: dict[Options, Any]) -> Any:
+    """Return the task with these options. Each is `made` once, so its calls share their work."""
+    if options in made:
+        return made[options]
     described = Task(function, options)
 
     def call(*args: Any, **kwargs: Any) -> Any:
@@ -130,49 +134,10 @@ def _decorate(function: Any, options: Options) -> Any:
         call, function, updated=() if isinstance(function, type) else ["__dict__"]
     )
     call.__tessel_function__ = function  # type: ignore[attr-defined]
+    variants.attach(call, functools.partial(_with_options, function, options, made))
     return call
 
 
-def _check_options(given: dict[str, Any]) -> Options:
-    for name in given.keys() - Options._fields:
-        raise TypeError(f"@task has no option {name!r}; it has {', '.join(Options._fields)}")
-    options = {name: value for name, value in given.items() if value is not None}
-    for name, limits in _LIMITS.items():
-        if name in options:
-            options[name] = _whole_number(name, options[name], *limits)
-    if "memory" in options:
-        options["memory"] = _memory(options["memory"])
-    if "timeout" in options:
-        options["timeout"] = _seconds(options["timeout"])
-    return Options(**options)
-
-
-def _whole_number(name: str, value: Any, least: int, most: int) -> int:
-    problem = f"@task({name}={value!r}): {name} must be a whole number from {least} to {most}"
-    if isinstance(value, bool) or not hasattr(value, "__index__"):
-        raise TypeError(problem)
-    if not least <= value <= most:
-        raise ValueError(problem)
-    return int(value)
-
-
-def _memory(value: Any) -> int:
-    problem = f"@task(memory={value!r}): memory must be a size such as '8GB', up to 64TB"
-    if isinstance(value, bool) or not (isinstance(value, str) or hasattr(value, "__float__")):
-        raise TypeError(problem)
-    try:
-        size = parse_size(value)
-    except ValueError:
-        raise ValueError(problem) from None
-    if not 0 < size <= _MAX_MEMORY:
-        raise ValueError(problem)
-    return size
-
-
-def _seconds(value: Any) -> float:
-    problem = f"@task(timeout={value!r}): timeout must be a number of seconds above 0"
-    if isinstance(value, bool) or not hasattr(value, "__float__"):
-        raise TypeError(problem)
-    if not value > 0:
-        raise ValueError(problem)
-    return 0.0 if value == math.inf else float(value)
+def _with_options(function: Any, base: Options, made: dict[Options, Any], /, **given: Any) -> Any:
+    options = check(given, base)
+    return made.setdefault(options, _variant(function, options, made))

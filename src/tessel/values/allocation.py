@@ -9,6 +9,7 @@ import os
 import re
 import socket
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from tessel.system.memory_files import memory_file
 from tessel.values import threads
@@ -49,23 +50,39 @@ _UNBOUND = {
     "I_MPI_PIN": "0",
     "MV2_ENABLE_AFFINITY": "0",
 }
-_IN_BATCH_JOB = {
-    # More ranks than `cores` may have fitted the whole job, and are only slow.
+#: More ranks than `cores` may have fitted the whole job or machine, and are only slow.
+UNCONFINED = _UNBOUND | {
     "OMPI_MCA_rmaps_base_oversubscribe": "1",
     "PRTE_MCA_rmaps_default_mapping_policy": ":oversubscribe",
+}
+_IN_BATCH_JOB = {
     "OMPI_MCA_ras": "^tm,lsf",  # These ask the batch system, and read no variable.
     "PRTE_MCA_ras": "^pbs,lsf",
 }
+SESSION_FOLDERS = "OMPI_MCA_orte_tmpdir_base", "PRTE_MCA_prte_tmpdir_base"
 #: MPICH and Intel MPI would have Slurm start even this machine's ranks, outside the task's view.
 _WITHOUT_SRUN = {"HYDRA_BOOTSTRAP": "fork", "I_MPI_HYDRA_BOOTSTRAP": "fork"}
 
 #: Variables that the user's code names, and that so have the script's values.
 named: set[str] = set()
+#: The variable that shows the running task its own GPUs, if it has asked for a number.
+own_devices: dict[str, str] = {}
+
+
+class Grant(NamedTuple):
+    cores: int
+    threads: list[str]  #: The variables that say `cores` only because the user has not set them.
+
+
+grant: Grant | None = None  #: The running task's.
 
 
 def for_task(environment: Mapping[str, str], cores: int) -> dict[str, str]:
-    """Return the environment for a task of this many cores. The user's own settings stand."""
-    return _narrowed(environment, cores) | threads.defaults(environment, cores)
+    """Begin a task of this many cores, and return its environment. The user's settings stand."""
+    global grant
+    defaults = threads.defaults(environment, cores)
+    grant = Grant(cores, sorted(defaults))
+    return _narrowed(environment, cores) | defaults | own_devices
 
 
 def _narrowed(environment: Mapping[str, str], cores: int) -> dict[str, str]:
@@ -87,7 +104,7 @@ def _narrowed(environment: Mapping[str, str], cores: int) -> dict[str, str]:
         kept[name] = (_PLACES | _SIZES)[name].format_map(words)
     for name in kept.keys() & _HOST_FILES.keys():
         kept[name] = _file_with(_HOST_FILES[name].format_map(words), os.getpid())
-    return _UNBOUND | _IN_BATCH_JOB | kept | _WITHOUT_SRUN
+    return UNCONFINED | _IN_BATCH_JOB | kept | _WITHOUT_SRUN
 
 
 @functools.cache

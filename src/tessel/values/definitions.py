@@ -20,7 +20,7 @@ from collections.abc import Callable, Mapping
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
-from tessel.values import caches, hooks, reducers, sets
+from tessel.values import caches, hooks, reducers, sets, variants
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.finalizers import Finalizer
@@ -105,7 +105,7 @@ def place_names(definition: Any) -> list[str]:
         for name, held in table(definition).items()
         if (value := held.under.get(name, ABSENT) if type(held) is Watch else held) is not ABSENT
         if name not in _NOT_PLACES and type(value).__name__ not in ("member_descriptor", "CField")
-        if name != "__annotations_cache__" or value
+        if (name != "__annotations_cache__" or value) and type(value) is not variants.Variants
     ]
     if isinstance(definition, enum.Flag):
         return [name for name in names if name != "_inverted_"]
@@ -235,6 +235,14 @@ def _make_function(
     code = body.running if hooks.in_worker else body.code
     function = FunctionType(code, body.namespace.names, name, None, cells)
     function.__qualname__, function.__module__ = qualified, module
+    return give_options(function)
+
+
+def give_options(function: FunctionType) -> FunctionType:
+    """In a worker, a task's function has `options` too."""
+    body = catalog.body(function.__code__, function.__globals__) if variants.task_bodies else None
+    if catalog.keys.get(id(body)) in variants.task_bodies:
+        variants.run_inline(function)
     return function
 
 

@@ -26,6 +26,7 @@ class Code(NamedTuple):
     files: dict[str, tuple[str, bytes]]  #: Modules to import from a file, by name.
     state: bytes  #: Of the process, unless the call brings its own.
     variables: dict[str, str] | None = None  #: To set before any import. `dump` fills it in.
+    tasks: tuple[str, ...] = ()  #: Keys of the bodies of tasks, if it may ask for their `options`.
 
     def dump(self) -> bytes:
         return dumps((_FORMAT, *self._replace(variables=origin.added_variables())))

@@ -3,13 +3,13 @@
 import dataclasses
 import os
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from types import FunctionType
 from typing import Any
 
-from tessel.values import codec, process, threads
+from tessel.values import codec, hooks, process, threads, variants
 from tessel.values._guard import Guard
-from tessel.values.catalog import catalog
+from tessel.values.catalog import Body, catalog
 from tessel.values.encoder import Encoder, Refer
 from tessel.values.holdings import Keys
 from tessel.values.kinds import Code
@@ -33,6 +33,8 @@ class Options:
     memory: int = 0
     timeout: float = 0.0
     retries: int = 0
+    gpus: int | None = None
+    duration: float = 0.0
 
 
 #: Given a name, digest, code and options, it returns the number of a kind.
@@ -164,6 +166,7 @@ class Program:
             found.sources,
             found.files,
             state.data,
+            tasks=_tasks_among(found.recipes) if "options" in found.words else (),
         )
         # The environment as a whole differs from run to run, but what the code asks for matters.
         variables = [(name, os.environ[name]) for name in sorted(found.words & os.environ.keys())]
@@ -171,5 +174,11 @@ class Program:
         meaning = found.digest, state.digest, shape, options.cores, variables, arguments
         # Exporting one thread gives the job's workers the environment that they have anyway.
         chosen = sorted(threads.chosen_in(os.environ).items()) if options.cores > 1 else []
-        digest = codec.checksum(codec.dumps((*meaning, chosen) if chosen else meaning))
+        devices = [] if options.gpus is None else ["gpus", options.gpus]
+        digest = codec.checksum(codec.dumps((*meaning, *filter(None, [chosen, devices]))))
         return self._define_kind(self.name, digest, code.dump(), options)
+
+
+def _tasks_among(keys: Iterable[str]) -> tuple[str, ...]:
+    code = set(map(hooks.original_code, variants.task_code))
+    return tuple(k for k in keys if type(body := catalog.objects[k]) is Body and body.code in code)

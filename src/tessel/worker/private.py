@@ -12,7 +12,7 @@ from tessel.ambient.installed import settings
 from tessel.ambient.installed.surveys import packages_among
 from tessel.intercept.preload import LIBRARY
 from tessel.protocol.work import HELPER_PREFIX, Body, Call, Trial
-from tessel.values import caches
+from tessel.values import allocation, caches
 from tessel.values.residue import TRIED_CALLS, Sample
 from tessel.worker import skewing
 from tessel.worker.files.read_once import READ_ONCE
@@ -81,6 +81,8 @@ class Private:
         if self.trial:
             self.sample = sample
         if not may_repeat or READ_ONCE.has_helpers or _has_gone_outside():
+            return None
+        if allocation.own_devices:  # No worker can run both this call and others.
             return None
         self.is_kept |= call.ticket == self._in_turn and not sample.first
         sample.is_kept = self.is_kept

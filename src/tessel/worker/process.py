@@ -33,8 +33,9 @@ from tessel.protocol.work import (
     Spent,
     Work,
 )
+from tessel.system import devices
 from tessel.system.gauge import Gauge
-from tessel.values import _audit, identity, residue
+from tessel.values import _audit, allocation, identity, origin, residue
 from tessel.worker import spawning
 from tessel.worker.executor import Executor
 from tessel.worker.files.read_once import READ_ONCE
@@ -104,6 +105,9 @@ class Worker:
 
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)
+        if work.devices is not None and not allocation.own_devices:
+            allocation.own_devices.update(devices.showing(origin.environment, work.devices))
+            os.environ.update(allocation.own_devices)
         lane = body.lane and LaneOutputs(self._outbox, body, body.lane)
         unit = _Unit(body, lane or Outputs(self._outbox))
         if len(body.calls) > 1:

@@ -9,12 +9,12 @@ import linecache
 import os
 import sys
 from collections.abc import Callable, Iterator
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 from tessel.ambient.state import limit_numba_threads
 from tessel.protocol.work import Kind
-from tessel.values import caches, codec, definitions, literals, places, setup
+from tessel.values import allocation, caches, codec, definitions, literals, places, setup, variants
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
 from tessel.values.imports import Finder
@@ -49,11 +49,15 @@ class Program:
         for file, lines in code.sources.items():
             linecache.cache[file] = 0, None, lines, file
         add_library_folders(code.library_folders)
-        os.environ.update(code.variables or {})
+        os.environ.update((code.variables or {}) | allocation.own_devices)
+        variants.task_bodies.update(code.tasks)
         for library in code.libraries:
             setup.import_quietly(library)
         catalog.recipes |= {k: functools.partial(_build, data) for k, data in code.recipes.items()}
         self._owners = {key: catalog.get(key) for key in code.recipes if key not in code.compiled}
+        for owner in self._owners.values() if code.tasks else ():  # Some were built earlier.
+            if type(owner) is FunctionType:
+                definitions.give_options(owner)
         self._names = {*code.static, *code.dynamic}
         self.has_finalizers = any(name == "__del__" for _, name in self._names)
         #: Whether its objects may have cached properties, or lazy attributes.

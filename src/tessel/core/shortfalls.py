@@ -1,0 +1,80 @@
+"""Calls that the cluster's nodes cannot hold.
+
+Which nodes there are must never decide an answer, so this is no exception that a script could
+catch. The job stops, and stays resumable. If nodes that it has known would do, it waits for them.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+
+from tessel.core import teams
+from tessel.core.graph import Graph
+from tessel.core.hosts import Halt, Host
+from tessel.core.step import Outbox
+from tessel.core.tables import DONE
+from tessel.protocol.heads import Member
+from tessel.protocol.sizes import format_size
+from tessel.protocol.work import Size
+
+_NOTICE_SECONDS = 10.0
+
+
+class Shortfalls:
+    def __init__(self, graph: Graph, outbox: Outbox) -> None:
+        self._graph, self._outbox = graph, outbox
+        self._known: dict[str, Member] = {}
+        self._lacking: dict[Size, float] = {}  # Since when.
+
+    def meet(self, members: Iterable[Member]) -> None:
+        self._known.update((member.name, member) for member in members)
+
+    def check(self, hosts: Collection[Host], now: float) -> None:
+        graph, before, self._lacking = self._graph, self._lacking, {}
+        for size in graph.unfinished_sizes():
+            if teams.among(size, (h for h in hosts if not (h.unfit or h.member.draining))):
+                continue
+            unfit = {host.member.name for host in hosts if host.unfit}
+            members = [member for name, member in self._known.items() if name not in unfit]
+            if members and not teams.find(size, members, lambda member: member):
+                which = " that can run this job" if unfit else ""
+                raise Halt(
+                    f"{self._first(size)} asks for {_describe(size, size)}, which no machine{which}"
+                    f" has: {_describe_best(size, members)}. Ask for less, or add a machine that"
+                    " has as much, then run the same command to resume."
+                )
+            self._lacking[size] = before.get(size, now)
+            if size != Size() and now - self._lacking[size] > _NOTICE_SECONDS:
+                self._lacking[size] = float("inf")
+                self._outbox.notify(
+                    f"waiting for nodes: {self._first(size)} asks for {_describe(size, size)}, and"
+                    " those that have as much are out of reach"
+                )
+
+    def _first(self, size: Size) -> str:
+        graph, tasks = self._graph, self._graph.tasks
+        kinds = {number for number, kind in enumerate(graph.kinds) if kind.size == size}
+        rows = range(1, graph.count)
+        return graph.describe(
+            next(t for t in rows if tasks.kind[t] in kinds and tasks.state[t] < DONE)
+        )
+
+
+def _describe_best(size: Size, members: list[Member]) -> str:
+    machines = defaultdict(list)
+    for member in members:
+        machines[teams.machine_of(member)].append(member)
+
+    def fraction(has: Size) -> float:
+        return min(part / asked for part, asked in zip(has, size, strict=True) if asked)
+
+    best = max(map(teams.total, machines.values()), key=fraction)
+    return f"the nearest has {_describe(best, size)}"
+
+
+def _describe(size: Size, asked: Size) -> str:
+    parts = (
+        (f"cores={size.cores}", asked.cores > 1),
+        (f"memory={format_size(size.memory)}", asked.memory),
+        (f"gpus={size.gpus}", asked.gpus),
+    )
+    return ", ".join(text for text, matters in parts if matters)

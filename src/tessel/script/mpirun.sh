@@ -1,0 +1,9 @@
+# What `tessel.mpirun` starts: sh mpirun.sh [VARIABLE:OLD:NEW]... ARGUMENTS OF MPIRUN
+# Each variable that is still OLD becomes NEW. One that the task has set for itself stands.
+while [ "${1#-}" = "$1" ]; do
+    _name=${1%%:*} _values=${1#*:}
+    eval "_now=\${$_name-}"
+    [ "$_now" = "${_values%%:*}" ] && export "$_name=${_values#*:}"
+    shift
+done
+exec mpirun "$@"
