@@ -16,6 +16,17 @@ Cost, with a new entry before each of 400 calls of 50 ms, on 8 slots of a machin
 4.7 and 5.1 s, 3.5 and 5.3 s, 4.5 and 4.6 s. Submitting took 1.0 and 4.8 s, 0.9 and 1.6 s, 1.1 and 3.9 s. Most of that is capturing
 the process's state again.
 
+### Entries that change, and caches that grow
+
+The first rule compared only a table's keys, and gave up on a module in three more cases. Each gave a wrong answer.
+
+| Case | Now | Option that lost |
+| --- | --- | --- |
+| A change inside an entry | Each container and array in a fill is watched, and its change counts in fingerprints. | To pickle the cache at each call takes time in proportion to its bytes. |
+| A task writes an entry that it is given | The next call waits. | Without that, the trapped entry passed for foreign data, and no fill of its module travelled. |
+| Over 128 MiB sent, or over 1,024 entries | After 4 MiB, large arrays and 64 KiB stretches of the pickle are inputs, each sent once. | A pickle for each entry would part what two entries share. |
+| A record from an import | It goes with its path, and a worker uses its own object. | The path alone would miss changes that nothing watches. |
+
 ## A handle that is made anew
 
 A hash that the script had fed began empty in a task. Refusing every such handle would refuse a lazy `splu`, which is right.

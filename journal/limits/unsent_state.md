@@ -14,7 +14,13 @@ The last column is from a run with that rule taken out of `fills.py`.
 | `flag` | True, once compiled code is set up. | 7, 8 | Gives 63 for 7. |
 | `object` | A float, with a lock. | 3.5, 4.0 | Raises `TypeError`, since it never makes its lock. |
 | `scratch` | The path of a temporary file. | 7, 8 | Runs in order. |
-| `growing` | 8 MiB more before each of 24 calls of 50 ms. | 23.5, 12.0 | Took 65 s to submit 1.2 s of tasks, and 11 s with the rule. One run each, on a very busy machine. |
+
+## A resume that finds a cache warmer
+
+In [`resume_keeps_reader_of_whole_cache.sh`](../../tests/open_bugs/scripts/resume_keeps_reader_of_whole_cache.sh), an edit makes the script fill
+one more key. The done task has summed the cache, and the resume gives 1.5 for 4.5. Its twin's task calls `cells.area(1)` in place of
+`cells.total()`, and is right. Each has only read a dict, which leaves no trace. To put the cache in fingerprints would run all the twin's
+calls again. So a run that keeps results names each module whose cache this run or an earlier one has filled.
 
 ## A handle that is made anew
 

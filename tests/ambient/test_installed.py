@@ -1,8 +1,10 @@
 """Installed libraries that the script changes, or whose objects a pickle does not hold whole."""
 
 import importlib.util
+import os
 import re
 import shutil
+import signal
 import subprocess
 import sysconfig
 from pathlib import Path
@@ -10,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.cases import Case, check_case, lines_named, read_table
+from tests.support.clusters import running_cluster
 from tests.support.scripts import (
     EMBEDDED,
     ORACLE,
@@ -108,6 +111,70 @@ def test_resume_minds_a_first_callers_choice_but_not_a_warmer_cache(site, tmp_pa
     outcome = EMBEDDED.run(tmp_path / "work")
 
     assert (outcome.stdout, outcome.report["skipped"]) == ("4 18.0\n", 3), str(outcome)
+
+
+@pytest.mark.parametrize("cells", [(2, 0), (0, 2), (0, 0)], ids=str)
+def test_resume_names_a_cache_that_it_did_not_compare(cells, site, tmp_path):
+    for count in cells:
+        script = f"""
+            import sys; sys.path.append({str(site)!r})
+            import mesh, tessel
+            areas = [*map(mesh.area, range({count}))]
+            tessel.sync(tessel.task(lambda: mesh.total_area())())
+            raise RuntimeError
+        """
+        write_files(tmp_path, {SCRIPT: script})
+        outcome = EMBEDDED.run(tmp_path)
+        is_due = any(cells) and outcome.report["skipped"] > 0
+        assert ("the caches of mesh" in outcome.stderr) == is_due, str(outcome)
+    assert outcome.report["skipped"] == 1
+
+
+def test_resume_minds_a_change_inside_an_entry(site, tmp_path):
+    for factor in 2.0, 3.0:
+        script = f"""
+            import sys; sys.path.append({str(site)!r})
+            import tuning, tessel
+            look = tessel.task(lambda: tuning.scale("drag"))
+            print([tuning.scale("drag"), look(), tuning.tune("drag", {factor}), look()])
+            raise RuntimeError
+        """
+        write_files(tmp_path, {SCRIPT: script})
+        outcome = EMBEDDED.run(tmp_path)
+
+    assert (outcome.stdout, outcome.report["skipped"]) == ("[1.0, 1.0, 1.0, 3.0]\n", 1), str(
+        outcome
+    )
+
+
+@pytest.mark.parametrize("victim", ["node", "script"])
+def test_growing_cache_outlasts_a_loss(victim, site, tmp_path):
+    held, go = tmp_path / "held", tmp_path / "go"
+    script = f"""
+        import os, sys, time; sys.path.append({str(site)!r})
+        import tuning, tessel
+        held, go = tessel.untracked({str(held)!r}), tessel.untracked({str(go)!r})
+        @tessel.task
+        def total(year):
+            while year > 9 and not os.path.exists(go):
+                open(held, "w").close()
+                time.sleep(0.05)
+            return tuning.Archive().total()
+        archive = tuning.Archive()
+        print([len(archive.field(year, 2**17)) and total(year) for year in range(24)])
+    """
+    write_files(folder := tmp_path / "work", {SCRIPT: script})
+    with running_cluster(tmp_path / "cluster", nodes=3) as cluster:
+        with cluster.runner.start(folder) as running:
+            running.wait_for(held.exists, "a call that has pieces")
+            if victim == "script":
+                running.kill()
+            else:
+                os.kill(cluster.status()["nodes"][0]["pid"], signal.SIGKILL)
+            go.touch()
+            outcome = cluster.runner.run(folder) if victim == "script" else running.finish()
+        expected = [year * (year + 1) / 4 for year in range(24)]
+        assert (outcome.status, outcome.stdout) == (0, f"{expected}\n"), str(outcome)
 
 
 def test_same_command_waits_for_a_task_that_changed_a_setting(site, tmp_path):

@@ -42,10 +42,6 @@ store, first = Store(), "pragma foreign_keys" + "= 1" * is_wrong
 if form in ("handle", "flag", "object", "scratch"):
     routine = getattr(moraine, f"by_{form}")
     print(routine(7), [task(lambda: routine(7 + is_wrong))() for _ in range(4)])
-elif form == "growing":
-    nap = task(lambda: time.sleep(0.05))
-    naps = [(moraine.Archive().load(year), nap()) for year in range(24)]
-    print(task(lambda: moraine.Archive().load(24, among=1 + is_wrong))())
 elif form == "untried":
     print(store.ask(first), ask(store, "pragma foreign_keys"))
 elif form == "script":

@@ -84,14 +84,14 @@ class Guest:
         for generator in GENERATORS:
             generator.scramble()
 
-    def enter(self, wanted: bytes, cores: int) -> None:
+    def enter(self, wanted: bytes, cores: int, pieces: state.Pieces = tuple) -> None:
         if wanted != self.state or cores != self.cores:
             if self._taken is not None:  # Its task never began.
                 self._taken.put_away()
             contents = state.decode(wanted)
             if self.replayer.is_behind(steps := list(map(Step._make, contents.steps))):
-                self._take_steps(steps, contents, cores)
-            state.apply(contents, cores, self._enter_directory)
+                self._take_steps(steps, contents, pieces, cores)
+            state.apply(contents, pieces, cores, self._enter_directory)
             self._taken = Taken(contents.handed) if contents.handed else None
             for name in contents.watched:
                 _watch(name)
@@ -127,9 +127,11 @@ class Guest:
             self.on_state(contents.lent)
         self.state, self.cores = wanted, cores
 
-    def _take_steps(self, steps: list[Step], contents: state.Contents, cores: int) -> None:
+    def _take_steps(
+        self, steps: list[Step], contents: state.Contents, pieces: state.Pieces, cores: int
+    ) -> None:
         """They may read the rest of the state, and change it, so it is applied before and after."""
-        state.apply(contents._replace(patches=[]), cores, self._enter_directory)
+        state.apply(contents._replace(patches=[]), pieces, cores, self._enter_directory)
         self.replayer.catch_up(steps)
         self._discard()
         self.after_imports()

@@ -3,7 +3,7 @@
 import os
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 from tessel.ambient import (
@@ -21,7 +21,7 @@ from tessel.ambient import (
     variables,
     warned,
 )
-from tessel.ambient.installed import fills, steps
+from tessel.ambient.installed import fills, settings, steps
 from tessel.ambient.tables import Change, Snapshot, Tables
 from tessel.ambient.variables import differences
 from tessel.values import allocation, codec, hooks, imports, origin, threads
@@ -30,6 +30,8 @@ from tessel.values.errors import CannotTravel
 from tessel.values.process import Meaning, State
 from tessel.values.residue import Settings
 
+#: Reads a call's inputs, from the first of its state's pieces on.
+Pieces = Callable[[], Iterable[bytes | memoryview]]
 #: All that a task can leave changed, and the script take on.
 EVERYTHING = Tables(
     process.TABLES.by_name | libraries.TABLES.by_name | {"variables": variables.TABLE}
@@ -64,7 +66,7 @@ class Contents(NamedTuple):
     threads: dict[str, int]  #: The user's numbers, by library.
     steps: list[tuple[Any, ...]]  #: The fields of each.
     figures: list[int]  #: The numbers of the script's open ones.
-    fills: dict[str, bytes]
+    fills: dict[str, fills.Parcel]
 
 
 def make_guard() -> Guard:
@@ -91,14 +93,16 @@ def decode(encoded: bytes) -> Contents:
     return codec.decode(encoded)[0]  # type: ignore[no-any-return]
 
 
-def apply(wanted: Contents, cores: int, enter_directory: Callable[[str], None]) -> None:
+def apply(
+    wanted: Contents, pieces: Pieces, cores: int, enter_directory: Callable[[str], None]
+) -> None:
     """Give this process a script's state, but for its steps."""
     imports.load_libraries(wanted.libraries)
     imported.in_script = wanted.libraries
     variables.watch(wanted.watched)
     data.adopt(wanted.roots)
     patches.apply(wanted.patches)
-    fills.apply(wanted.fills)
+    fills.apply(wanted.fills, pieces())
     origin.directory = wanted.start
     enter_directory(os.path.normpath(os.path.join(wanted.start, wanted.directory)))
     merged = origin.environment | wanted.variables
@@ -142,7 +146,7 @@ def _capture() -> State:
         threads.in_force(origin.environment),
         list(map(tuple, steps.taken)),
         figures.numbers(),
-        fills.current(),
+        settings.current_fills(),
     )
     variables.watch(contents.watched)
     logged_warnings.watch()
@@ -154,7 +158,7 @@ def _capture() -> State:
     digest = codec.fingerprint(_meaning(contents, own))
     logs.keep(contents.loggers[0], guard := make_guard())
     figures.keep(guard)
-    return State(b"".join(encoding.pieces()), digest, found_code, guard)
+    return State(b"".join(encoding.pieces()), digest, found_code, guard, fills.pieces())
 
 
 def _meaning(contents: Contents, own: Snapshot) -> Meaning:

@@ -192,7 +192,7 @@ class Caller:
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
         self._labels, self._open_files, self._output = Labels(link), open_files, output
         identity_tests.refusal = self._refusal
-        self._helpers, self._has_noticed, self._homes = 0, False, Homes()
+        self._helpers, self._has_noticed, self._homes = 0, False, Homes(link)
         self._suspects: set[int] = set()  # Results that may take an array's operators over.
         link.on_dropped.append(self._suspects.difference_update)
         self._trusted: set[Site] = set()  # Those whose `+=` has been seen to keep the array.

@@ -24,6 +24,7 @@ from tessel.protocol.job_names import Wanted
 from tessel.protocol.peeks import Layer
 from tessel.protocol.script import Report, Summary
 from tessel.script import engine
+from tessel.script.ambient.installed import uncompared
 from tessel.script.ambient.start import watch
 from tessel.script.ending import committing, is_cut_short, is_own_error, is_success
 from tessel.script.failures import Failures
@@ -251,6 +252,8 @@ class Session(engine.Engine):
             summary = self._end_job(is_success(error) or not self.is_resumable)
         except BaseException as late:
             error = _after(error, late)
+        if summary and summary.skipped:
+            uncompared.tell(self._link)
         # `tessel graph` leaves a job only if a later run has files to put back.
         is_spare = self._is_for_graph and not self._transaction.run.has_changes
         finished = self._is_finished or is_spare or not self.is_resumable

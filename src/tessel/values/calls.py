@@ -6,6 +6,7 @@ the code or the process has changed since the last call. Any other is a list:
     written groups, dynamic places, function, positional arguments, keyword arguments,
     array table, blocks, file description, file inputs, written inputs, process state
 
+A process state that has pieces comes in a pair, with the position of the first among the inputs.
 A last item, True, follows if any input may hold an object of which the script has synced a copy.
 
 The first five are the nodes of one encoder, so whatever they share stays shared. The call's inputs
@@ -99,6 +100,8 @@ class Packer:
         self._kinds: dict[tuple[int, Options], int] = {}
         self._blobs: dict[tuple[int, int], Blob] = {}  # By checksum and size, oldest use first.
         self._blob_bytes = 0
+        self._pieces: Sequence[memoryview] = ()  # Those of the latest process state,
+        self._piece_blobs: list[Blob] = []  # which no limit may drop.
 
     def task(self, function: Any, **options: Any) -> "PackedTask":
         """Prepare calls of a function. `options` are the fields of `Options`."""
@@ -142,6 +145,17 @@ class Packer:
             del self._blobs[oldest]
         return blob
 
+    def pieces_of(self, state: process.State) -> list[Blob]:
+        if state.pieces is not self._pieces:
+            had = {blob.checksum: blob for blob in self._piece_blobs}
+            self._piece_blobs = [
+                had.get(checksum := codec.checksum(piece))
+                or Blob(self.link.put([piece]), checksum, self.link.drop)
+                for piece in state.pieces
+            ]
+            self._pieces = state.pieces
+        return self._piece_blobs[:]
+
 
 class PackedTask:
     __slots__ = ("function", "packer", "program")
@@ -177,7 +191,8 @@ class PackedTask:
             elif may_be_bare and not kwargs and is_flat(args):
                 # A first call must look like any other, or it would be new wherever it moved.
                 if not (is_ready := is_current()):
-                    is_ready = program.select(program.refresh()) is None
+                    program.select(program.refresh())
+                    is_ready = program.is_current is not never
                 if (
                     is_ready
                     and program.is_static
@@ -264,12 +279,14 @@ class PackedTask:
                 break
         for cache in keyed or ():
             cache.send_for([])
+        blobs: list[Blob] = []  # Held until the call is in.
         if program.is_current is never:
-            call[_STATE] = program.select(state or program.capture())
+            call[_STATE] = program.select(state := state or program.capture())
+            if blobs := self.packer.pieces_of(state):
+                call[_STATE] = call[_STATE], len(encoder.inputs)
         if hooks.script_has_copies and encoder.positions:
             call.append(True)
         inputs, checksums = encoder.inputs, _EMPTY
-        blobs: list[Blob] = []  # Held until the call is in.
         if encoder.arrays:
             call[_TABLE], call[_BLOCKS] = table, blocks = encoder.tabulate(encoder.written_objects)
             checksums = self._move_blocks(encoder, table, blocks, blobs, len(inputs))

@@ -1,6 +1,6 @@
 """The state of the script's process, as a call carries it. `tessel.ambient` fills it in."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from numpy._core.umath import _extobj_contextvar  # type: ignore[attr-defined,unused-ignore]
@@ -30,6 +30,7 @@ class State(NamedTuple):
     digest: int
     definitions: list[str]  #: Keys of the user's functions in it, such as print formatters.
     holds: Callable[[], bool]  #: Says whether the process is still like this.
+    pieces: Sequence[memoryview] = ()  #: What `data` only names. Each call has them as inputs.
 
 
 Capture = Callable[[], State]

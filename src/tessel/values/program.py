@@ -146,7 +146,7 @@ class Program:
         self.kind, guard = self._kinds[state.data], Guard()
         guard.expect_same(self._holds, True)
         guard.expect_same(state.holds, True)
-        self.is_current = guard
+        self.is_current = never if state.pieces else guard
         return None
 
     def _define(self, state: process.State) -> int:

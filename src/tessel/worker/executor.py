@@ -322,9 +322,11 @@ class Executor:
             self._store(call, program, [[result]], None)
 
     def _prepare(self, call: Call, program: Program, parts: list[Any]) -> Arguments:
-        state = parts[_STATE] or program.state
+        state, first = parts[_STATE] if type(parts[_STATE]) is tuple else (parts[_STATE], 0)
+        state = state or program.state
         if state is not self._guest.state or program.cores != self._guest.cores:
-            self._guest.enter(state, program.cores)
+            read = self._versions.read
+            self._guest.enter(state, program.cores, lambda: map(read, call.inputs[first:]))
         paths = None
         if parts[_DESCRIPTION] is not None:
             try:

@@ -1,40 +1,63 @@
 """*Fills*: the plain data that the script's calls have left where a library keeps a cache.
 
 They travel with each call, as settings do. A module's places may depend on each other, so all its
-fills travel, or none. Only those that are worked out from an argument other than their key count in
-a call's fingerprint, so that a warmer cache does not make a resume run anything again.
+fills travel, or none. Only those that are worked out from an argument other than their key, or have
+changed inside, count in a call's fingerprint, so that a warmer cache does not make a resume run
+anything again.
 """
 
 import contextlib
 import importlib
+import io
 import pickle
 import tempfile
 from collections import Counter, defaultdict
-from collections.abc import Container
-from typing import Any
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+from xxhash import xxh3_128_digest as digest_of
 
 from tessel.ambient.installed import packages, places, purposes
-from tessel.ambient.installed.inventory import Change, Inventory, is_same
+from tessel.ambient.installed.inventory import Change, Inventory, Parts, is_same
 from tessel.ambient.installed.places import Path
 from tessel.ambient.tables import ABSENT
 from tessel.values.modules import by_class, find_import
 
-#: By their owner's path and their key, each in a tuple, which is empty if the place has no value.
-Tables = dict[Path, dict[Any, tuple[Any, ...]]]
+#: By their owner's path: the values by key, and the keys that have none.
+Tables = dict[Path, tuple[dict[Any, Any], list[Any]]]
 
-_ATOMS = {str, bytes, float, complex, type(None)}
+_SURE_ATOMS = {bytes, float, complex, type(None)}
+_ATOMS = {str, *_SURE_ATOMS}
 _LEAST_ADDRESS = 2**32
-#: A large cache that keeps changing is given up after so much, since each change sends it whole.
-_LARGE_BYTES, _MOST_RESENT_BYTES = 2**20, 2**27
+#: A module whose changes have sent so much goes in *pieces*, which are each sent once.
+_PIECE_BYTES, _MOST_RESENT_BYTES = 2**16, 2**22
 _OWN_WAYS = "__new__", "__del__", "__getattr__", "__getstate__", "__reduce__", "__reduce_ex__"
+
+
+class Parcel(NamedTuple):
+    """A module's pickled `Tables`. Pieces are named by their digests."""
+
+    start: list[bytes]  #: The pieces with which the pickle starts.
+    rest: bytes
+    arrays: list[bytes]  #: The pieces that are the memory of its large arrays.
+
+
+class _Sent(NamedTuple):
+    parcel: Parcel
+    pieces: dict[bytes, memoryview]
+    counted: list[tuple[str, Path, Any]]
+    parts: Parts  #: All in it that can change, each with the place that would then count, if any.
+
 
 _places: dict[str, dict[Path, dict[Any, None]]] = defaultdict(dict)  # By module and owner.
 _chosen: dict[str, dict[Path, None]] = defaultdict(dict)  # By module, those that count.
-_sent: dict[str, bytes] = {}  # By module, until it changes.
-_counted: dict[str, list[tuple[str, Path, Any]]] = {}
+_sent: dict[str, _Sent] = {}
+_stale: set[str] = set()  # Modules that have changed since.
 _resent = Counter[str]()  # Bytes, by module.
 _own: set[str] = set()  # Modules that have made something which is this process's alone.
-_given: list[tuple[Any, dict[Any, tuple[Any, Any]]]] = []  # Owners, with new and old values by key.
+_uncounted: set[str] = set()  # Modules with a fill that does not count.
+#: Each owner with its new values, the keys that it has lost, and what it had.
+_given: list[tuple[Any, dict[Any, Any], list[Any], dict[Any, Any]]] = []
 
 
 def note(change: Change, inventory: Inventory) -> bool:
@@ -42,66 +65,176 @@ def note(change: Change, inventory: Inventory) -> bool:
     path = change.shared
     if (module := path[0]) in _own:
         return False
-    size = len(_sent.pop(module, b""))
-    _resent[module] += size * (size > _LARGE_BYTES and not _chosen[module])
-    is_data = _is_data(change.new, inventory.imported) and _is_key(change.path[-1])
-    if not is_data or _resent[module] > _MOST_RESENT_BYTES:
-        _own.add(module)
-        return size > 0
+    if _parts_of(change.new) is None or not _is_key((*path, change.path[-1])):
+        return _give_up(module, inventory)
+    _stale.add(module)
     _places[module].setdefault(path[:-1], {})[path[-1]] = None
     if purposes.is_chosen(change, inventory.functions):
         _chosen[module][path] = None
+    else:
+        _uncounted.add(module)
     return True
 
 
-def current() -> dict[str, bytes]:
-    """Return each module's pickled `Tables`."""
-    for module in _places.keys() - _sent.keys() - _own:
-        with contextlib.suppress(pickle.PicklingError):
-            _sent[module] = _pickle(module)
-    _own.update(_places.keys() - _sent.keys())
-    return dict(_sent)
+def wait_for_tasks() -> None:
+    for sent in [*_sent.values()]:
+        sent.parts.wait_for_tasks()
+
+
+def have_changed_inside() -> bool:
+    found = False
+    for module, sent in [*_sent.items()]:
+        if paths := sent.parts.changed_places():
+            found = True
+            _stale.add(module)
+            _chosen[module] |= dict.fromkeys(filter(None, paths))
+    return found
+
+
+def current(inventory: Inventory) -> dict[str, Parcel]:
+    while _stale:
+        module = _stale.pop()
+        try:
+            _sent[module] = _pack(module, inventory)
+        except pickle.PicklingError:
+            _give_up(module, inventory)
+    return {module: _sent[module].parcel for module in sorted(_sent)}
+
+
+def pieces() -> list[memoryview]:
+    """Return those that `current` names, in the order of their digests."""
+    found = {name: piece for sent in _sent.values() for name, piece in sent.pieces.items()}
+    return [found[name] for name in sorted(found)]
 
 
 def chosen() -> list[tuple[str, Path, Any]]:
     """Return those of `current` that count in a fingerprint."""
-    return [each for module in sorted(_sent) for each in _counted[module]]
+    return [each for module in sorted(_sent) for each in _sent[module].counted]
 
 
-def apply(fills: dict[str, bytes]) -> None:
+def uncounted() -> set[str]:
+    """Return the modules that have others."""
+    return _uncounted - _own
+
+
+def apply(parcels: dict[str, Parcel], their_pieces: Iterable[bytes | memoryview]) -> None:
     """Give them to a worker, until `undo`."""
-    for module, pickled in fills.items():
+    names = sorted({name for each in parcels.values() for name in each.start + each.arrays})
+    by_name = dict(zip(names, their_pieces, strict=False))
+    for module, parcel in parcels.items():
         with contextlib.suppress(ImportError):  # The script may need what its tasks do not.
             importlib.import_module(module)
-        for path, table in pickle.loads(pickled).items():
-            if (owner := places.find(path)) is ABSENT:
-                continue
-            had = places.entries(owner)
-            pairs = {k: (v[0] if v else ABSENT, had.get(k, ABSENT)) for k, v in table.items()}
-            for key, (new, old) in pairs.items():
-                if new is not old:
-                    places.write(owner, key, new)
-            _given.append((owner, pairs))
+        pickled = b"".join([*(by_name[name] for name in parcel.start), parcel.rest])
+        tables = _Unpickler(
+            io.BytesIO(pickled), buffers=[bytearray(by_name[n]) for n in parcel.arrays]
+        )
+        for path, (values, lost) in tables.load().items():
+            if (owner := places.find(path)) is not ABSENT:
+                _give(owner, values, lost)
+
+
+def _give(owner: Any, values: dict[Any, Any], lost: list[Any]) -> None:
+    _given.append((owner, values, lost, had := places.entries(owner)))
+    _write(owner, values, filter(had.__contains__, lost))
 
 
 def undo() -> None:
     while _given:
-        owner, pairs = _given.pop()
+        owner, values, lost, had = _given.pop()
         now = places.entries(owner)
-        for key, (new, old) in pairs.items():
-            if new is not old and is_same(now.get(key, ABSENT), new):
-                places.write(owner, key, old)
+        keys = [key for key, new in values.items() if is_same(now.get(key, ABSENT), new)]
+        keys += (key for key in lost if key in had and key not in now)
+        _write(owner, {k: had[k] for k in keys if k in had}, (k for k in keys if k not in had))
 
 
-def _pickle(module: str) -> bytes:
+def _write(owner: Any, values: dict[Any, Any], lost: Iterable[Any]) -> None:
+    if type(owner) is dict:
+        owner.update(values)
+        for key in lost:
+            del owner[key]
+    else:
+        for key, value in (values | dict.fromkeys(lost, ABSENT)).items():
+            places.write(owner, key, value)
+
+
+def _give_up(module: str, inventory: Inventory) -> bool:
+    _own.add(module)
+    _stale.discard(module)
+    inventory.unsent.add(module)
+    return _sent.pop(module, None) is not None
+
+
+class _NamingPickler(pickle.Pickler):
+    """What an import has made goes with its path, since `is` may test it."""
+
+    named: dict[int, bytes]  #: By id, a pickle of the path and the object.
+
+    def persistent_id(self, value: Any) -> bytes | None:
+        return self.named.get(id(value))
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, named: bytes) -> Any:
+        """Return this process's own object, with the script's contents."""
+        from tessel.values.compare import difference  # Not earlier: it imports NumPy.
+
+        path, copy = pickle.loads(named)
+        with contextlib.suppress(ImportError):
+            importlib.import_module(path[0])
+        if type(own := places.find(path)) is not type(copy):
+            return copy
+        had, wanted = places.entries(own), places.entries(copy)
+        new = {k: v for k, v in wanted.items() if k not in had or difference(had[k], v) is not None}
+        _give(own, new, [key for key in had if key not in wanted])
+        return own
+
+
+def _pack(module: str, inventory: Inventory) -> _Sent:
     tables: Tables = {}
     for path, keys in _places[module].items():
         now = places.entries(places.find(path))
-        tables[path] = {key: (now[key],) if key in now else () for key in keys}
-    if not _is_data([*tables.values()]):
-        raise pickle.PicklingError
-    _counted[module] = [("fill", path, tables[path[:-1]][path[-1]]) for path in _chosen[module]]
-    return pickle.dumps(tables, 5)
+        tables[path] = (
+            {k: v for k, v in now.items() if k in keys},
+            [k for k in keys if k not in now],
+        )
+    parts = [*_parts_in(tables)]
+    named = {id(e): pickle.dumps((path, e), 5) for _, e in parts if (path := inventory.path_of(e))}
+    is_split = _resent[module] > _MOST_RESENT_BYTES
+    arrays: list[memoryview] = []
+
+    def is_inline(buffer: pickle.PickleBuffer) -> bool:
+        if is_piece := is_split and buffer.raw().nbytes >= _PIECE_BYTES:
+            arrays.append(buffer.raw())
+        return not is_piece
+
+    cls: Any = _NamingPickler if named else pickle.Pickler
+    pickler = cls(file := io.BytesIO(), 5, buffer_callback=is_inline)
+    if named:
+        pickler.named = named
+    pickler.dump(tables)
+    size = len(pickled := file.getbuffer())
+    _resent[module] += size * (size > _PIECE_BYTES)
+    end = (size - size % _PIECE_BYTES) * is_split
+    start = [pickled[at : at + _PIECE_BYTES] for at in range(0, end, _PIECE_BYTES)]
+    parcel = Parcel([*map(digest_of, start)], bytes(pickled[end:]), [*map(digest_of, arrays)])
+    by_name = dict(zip(parcel.start + parcel.arrays, start + arrays, strict=True))
+    values = ((path, tables[path[:-1]][0].get(path[-1], ABSENT)) for path in _chosen[module])
+    counted = [("fill", path, () if value is ABSENT else (value,)) for path, value in values]
+    return _Sent(parcel, by_name, counted, Parts(parts))
+
+
+def _parts_in(tables: Tables) -> Iterator[tuple[Path, Any]]:
+    """A dict in a global or an attribute is itself a cache, whose new keys do not count."""
+    for path, (values, _) in tables.items():
+        if _SURE_ATOMS.issuperset(map(type, values.values())):
+            continue
+        is_table = isinstance(places.find(path), dict)
+        for key, value in values.items():
+            if (parts := _parts_of(value)) is None:
+                raise pickle.PicklingError
+            for part in parts:
+                is_cache = part is value and type(part) is dict and not is_table
+                yield () if is_cache else (*path, key), part
 
 
 def _is_key(key: Any) -> bool:
@@ -110,26 +243,35 @@ def _is_key(key: Any) -> bool:
     return key < _LEAST_ADDRESS if type(key) in (int, bool) else type(key) in _ATOMS
 
 
-def _is_data(value: Any, imported: Container[int] = ()) -> bool:
-    """An integer may be a handle, a flag a compiled library's start, and a path a scratch file."""
-    unvisited, seen = [value] * (value is not ABSENT), set()
+def _parts_of(value: Any) -> list[Any] | None:
+    """Return what can change in a value, or None unless it is plain data.
+
+    An integer may be a handle, a flag a compiled library's start, and a path a scratch file.
+    """
+    unvisited = [value] * (value is not ABSENT)
+    parts: dict[int, Any] = {}
     for each in unvisited:
-        if (cls := type(each)) in (dict, list, tuple, set, frozenset):
+        if (cls := type(each)) in _ATOMS:
+            if cls is str and _is_scratch(each):
+                return None
+        elif cls in (tuple, frozenset):
+            unvisited += each
+        elif cls in (dict, list, set):
             if cls is dict and not all(map(_is_key, each)):
-                return False
-            unvisited += () if id(each) in seen else each.values() if cls is dict else each
-            seen.add(id(each))
+                return None
+            unvisited += () if id(each) in parts else each.values() if cls is dict else each
+            parts[id(each)] = each
         elif cls.__module__ == "numpy" and hasattr(cls, "dtype"):
             if each.dtype.hasobject:
-                return False
-        elif cls in _ATOMS:
-            if cls is str and _is_scratch(each):
-                return False
-        elif _is_record(cls) and vars(each) and id(each) not in imported:  # Or `is` may test it.
+                return None
+            if places.is_any_array(cls):
+                parts[id(each)] = each
+        elif _is_record(cls) and vars(each):
             unvisited.append(vars(each))
+            parts[id(each)] = each
         else:
-            return False
-    return True
+            return None
+    return [*parts.values()]
 
 
 @by_class

@@ -8,6 +8,7 @@ caches. A survey goes further, and takes a thousand times as long.
 import collections
 import contextlib
 import contextvars
+import copy
 import pickle
 import re
 import sys
@@ -41,7 +42,7 @@ class Change(NamedTuple):
     new: Any
     #: The part of the path that any process has. It is shorter inside what was made after imports.
     shared: Path
-    is_harmless: bool = False  #: By its name. Only the script hears of those.
+    is_harmless: bool = False  #: By its table's name or size. Only the script hears of those.
 
 
 class _Frame:
@@ -70,8 +71,32 @@ class _Group:
         self.marks = bytearray()
         self.hashes: dict[int, int] = {}  #: Of large or scattered arrays, by position.
         self.frames: list[_Frame] = []
-        self.caches: set[int] = set()  #: The positions of the tables that are harmless by name.
+        self.caches: set[int] = set()  #: The positions of what is harmless by name or size.
         self.seen: dict[int, Any] = {}
+        self._cached: list[Any] = []  # What lies in caches,
+        self._classes: list[type] = []  # and the class of each, which a trap replaces.
+
+    def follow_tasks(self, cached: Any) -> None:
+        self._cached.append(cached)
+        self._classes.append(type(cached))
+
+    def wait_for_tasks(self) -> None:
+        """Wait for those that have been given an entry of a cache to write."""
+        if [*map(type, self._cached)] != self._classes:
+            for each in filter(hooks.is_pending, self._cached):
+                copy.copy(each)
+
+    def add(self, path: Path, owner: Any, *, keeps_cells: bool = True) -> None:
+        storage, is_array = places.storage(owner), places.is_array(type(owner))
+        if not (keeps_cells or is_array) and places.is_any_array(type(owner)):
+            storage = owner = owner.view(sys.modules["numpy"].ndarray)
+            is_array = True
+        is_large = is_array and (owner.nbytes > _SMALL_BYTES or not owner.flags.forc)
+        if is_large or type(owner) in places.BUFFERS:
+            self.hashes[len(self.holders)], storage = _hash(owner), None
+        self.holders.append((path, owner))
+        self.before.append(places.entries(owner) if keeps_cells or not is_array else {})
+        self.storages.append(storage)
 
     def changed(self) -> list[int]:
         found = _inventory.changed(self.storages, self.marks)
@@ -82,11 +107,28 @@ class _Group:
         return found
 
 
+class Parts(_Group):
+    """Some containers and arrays, each with a path to give if it changes."""
+
+    def __init__(self, parts: list[tuple[Path, Any]]) -> None:
+        super().__init__()
+        for path, part in parts:
+            self.add(path, part, keeps_cells=False)
+            self.follow_tasks(part)
+        self.changed()
+
+    def changed_places(self) -> list[Path]:
+        return [self.holders[at][0] for at in self.changed()]
+
+
 class Inventory:
     def __init__(self) -> None:
         self._groups: dict[Path, _Group] = {(): _Group()}
         self.holders = self._groups[()].holders
-        self.imported = self._groups[()].seen  #: What imports have made, by id.
+        self.wait_for_tasks = self._groups[()].wait_for_tasks
+        self.unsent: set[str] = set()  #: Modules whose large tables are of no interest.
+        #: By id, what imports have made, with each path that led to it.
+        self._paths: dict[int, list[Path]] = collections.defaultdict(list)
         self._modules: set[str] = set()
         self._is_busy = False  # Looking at an object may import a module, which leads back here.
         #: By package, those that the modules and classes have.
@@ -98,6 +140,10 @@ class Inventory:
     def changes(self) -> list[Change]:
         """Return those since the last time."""
         return self._unless_busy(self._changes) or []
+
+    def path_of(self, value: Any) -> Path:
+        """Return where any process finds it, if an import has made it."""
+        return next((p for p in self._paths.get(id(value), ()) if places.find(p) is value), ())
 
     def _unless_busy(self, look: Callable[[], list[Change] | None]) -> list[Change] | None:
         if self._is_busy:
@@ -127,7 +173,7 @@ class Inventory:
             change
             for top, group in [*self._groups.items()]
             for at in group.changed()
-            for change in _compare(group, at, top)
+            for change in _compare(group, at, top, self.unsent)
         ]
         for top, group in [*self._groups.items()]:
             found += (change for frame in group.frames for change in frame.changes(top))
@@ -145,6 +191,8 @@ class Inventory:
         seen, first = group.seen, self._groups[()].seen
         caches: list[tuple[Path, Any]] = []
         for path, owner in unvisited:
+            if seen is first and not issubclass(type(owner), type | types.FunctionType):
+                self._paths[id(owner)].append(path)
             if id(owner) in seen or id(owner) in first:
                 continue
             seen[id(owner)], cls = owner, type(owner)
@@ -168,15 +216,13 @@ class Inventory:
                     continue
             storage, is_array = places.storage(owner), places.is_array(cls)
             if storage is owner and _is_private_store(path, owner):
+                if cls in _CACHES and cls is not list and not hooks.in_worker:
+                    group.caches.add(len(group.holders))
+                    group.add(path, owner)
                 continue
             seen[id(storage)] = storage
-            is_large = is_array and (owner.nbytes > _SMALL_BYTES or not owner.flags.forc)
-            if is_large or cls in places.BUFFERS:
-                group.hashes[len(group.holders)], storage = _hash(owner), None
             if cls is not tuple:
-                group.holders.append((path, owner))
-                group.before.append(places.entries(owner))
-                group.storages.append(storage)
+                group.add(path, owner)
             if is_array or (cls in places.SEQUENCES and cls is not list):
                 continue
             inside = places.inside(owner)
@@ -192,24 +238,43 @@ class Inventory:
             if storage is not owner and not hooks.in_worker:
                 tables = ((k, v) for k, v in inside.items() if type(v) in _CACHES)
                 caches += (((*path, k), v) for k, v in tables if _is_cache_name(k))
-        for path, table in caches:  # They come last, since another name may lead there too.
-            if id(table) not in seen and id(table) not in first and len(table) <= _MOST_ITEMS:
-                group.caches.add(len(group.holders))
-                group.holders.append((path, table))
-                group.before.append(places.entries(table))
-                group.storages.append(table)
+        self._add_caches(group, caches)  # They come last, since another name may lead there too.
         # Only new marks may be made here, or a change to an older holder would be lost.
         _inventory.changed(group.storages[len(group.marks) // 16 :], marks := bytearray())
         group.marks += marks
 
+    def _add_caches(self, group: _Group, unvisited: list[tuple[Path, Any]]) -> None:
+        """Add them with their entries."""
+        first, met = self._groups[()], set()
+        for path, owner in unvisited:
+            if group is first:
+                self._paths[id(owner)].append(path)
+            if id(owner) in group.seen or id(owner) in first.seen or id(owner) in met:
+                continue
+            met.add(id(owner))
+            if (cls := type(owner)) is not tuple:
+                group.caches.add(len(group.holders))
+                group.add(path, owner)
+                group.follow_tasks(owner)
+            if not places.is_array(cls) and (cls is list or cls not in places.SEQUENCES):
+                inside = places.inside(owner).items()
+                parts = ((k, v) for k, v in inside if _is_entered(type(v)) and not callable(v))
+                unvisited += (((*path, key), part) for key, part in parts if _is_plain_key(key))
 
-def _compare(group: _Group, at: int, top: Path) -> Iterator[Change]:
+
+def _is_plain_key(key: Any) -> bool:
+    return all(map(_is_plain_key, key)) if type(key) is tuple else type(key) in _ATOMS
+
+
+def _compare(group: _Group, at: int, top: Path, unsent: set[str]) -> Iterator[Change]:
     (path, owner), before = group.holders[at], group.before[at]
     if hooks.is_pending(owner):
         return
     if group.storages[at] is owner and _is_private_store(path, owner):  # It only ever grows.
-        group.storages[at], group.before[at], group.holders[at] = None, {}, (path, None)
-        return
+        if hooks.in_worker or path[0] in unsent:
+            group.storages[at], group.before[at], group.holders[at] = None, {}, (path, None)
+            return
+        group.caches.add(at)
     now = group.before[at] = places.entries(owner)
     keys = [key for key, value in now.items() if before.get(key, ABSENT) is not value]
     keys += before.keys() - now.keys()

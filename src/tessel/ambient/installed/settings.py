@@ -102,6 +102,15 @@ def current() -> list[Setting]:
     return [(path, () if value is ABSENT else (value,)) for path, value in standing.items()]
 
 
+def wait_for_writers_of_caches() -> None:
+    _inventory.wait_for_tasks()
+    fills.wait_for_tasks()
+
+
+def current_fills() -> dict[str, fills.Parcel]:
+    return fills.current(_inventory)
+
+
 def _standing() -> list[Change]:
     return [
         change
@@ -174,7 +183,8 @@ def _changes() -> list[Change]:
 def has_news() -> bool:
     global news
     look()
-    found = False
+    with _lock:
+        found = fills.have_changed_inside()
     while _new:
         with _lock:
             change = _new.pop(next(iter(_new)))

@@ -9,8 +9,18 @@ from types import FrameType
 from typing import Any
 
 from tessel.ambient import patches, state
-from tessel.ambient.installed import outside, packages, places, settings, steps, surveys, wholeness
-from tessel.script.ambient.installed import draws, history, lending, subclasses
+from tessel.ambient.installed import (
+    fills,
+    outside,
+    packages,
+    places,
+    settings,
+    steps,
+    surveys,
+    wholeness,
+)
+from tessel.client.link import Link
+from tessel.script.ambient.installed import draws, history, lending, subclasses, uncompared
 from tessel.script.ambient.installed.objects import Doubt, Lent, Trial, doubt_about
 from tessel.script.submit import Submit, Submitted
 from tessel.script.tasks import Task
@@ -29,7 +39,9 @@ Run = Callable[[], Any]
 
 
 class Homes:
-    def __init__(self) -> None:
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        uncompared.begin()
         #: For a line's task and a generator, whether the task draws from it without seeding it.
         self._draws: dict[tuple[object, history.Seeded], bool] = {}
         self._passed: set[tuple[object, Trial | None]] = set()  # With a task's code.
@@ -59,9 +71,12 @@ class Homes:
             subclasses.look()
         if draws.before_call is not None:
             draws.before_call(site)
+        if settings.watched:
+            settings.wait_for_writers_of_caches()
         if settings.watched and (settings.has_news() or settings.news != self._news):
             self._news = settings.news
             _check_settings(site)
+            uncompared.note(self._link, fills.uncounted())
         blocks = None
         if replaced and (name := _stranded_for(_program_of(task), site, (args, kwargs))):
             reason = f"the script has replaced `{name}` with what cannot be shared. Use a function"
