@@ -21,7 +21,8 @@ in other units, "gave a different result". Such outputs are now searched within 
 growing list (`remade_chain_renames_nans`).
 
 A NaN in a cache is named after its entry as that is made. A process that has read it first puts that object into its own entry.
-That was tried for small caches and for properties too. It merged NaNs across evictions, and between owners with equal attributes, which had been right.
+That alone merged NaNs across evictions, and between owners with equal attributes. So the job stops if two copies meet and the entry may have been made again.
+NaNs inside libraries' objects are left out, or a small cache of datasets would be refused.
 
 ## Strings, tuples and dates
 
@@ -54,7 +55,7 @@ The check is spliced into bytecode. Rewriting the source for workers would have 
   The design calls this kind harmless, and leaves libraries' own constants. A model-run review accepted these on that ground, with no pair
   (`computed_values_pickle_differently`). The rest are wrong answers (`equal_strings_pickle_differently`).
 - A tuple that holds more than atoms is not swapped.
-- A NaN in a small cache, a property or a recursion's inner level is split. One in a large cache is taken for its successor after an eviction or `cache_clear`.
+- A cached NaN in a set or a key, or of a property whose owner has changed, is split. A task's deletion of a property is not counted.
 - `is` in code that has no gate, such as a plain prompt.
 
 ## Cost

@@ -16,6 +16,7 @@ import gc
 import marshal
 import operator
 from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
 from pathlib import PurePath
 from types import CodeType, FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any
@@ -142,9 +143,9 @@ class Watched:
 
         def compute() -> Any:
             result = self._compute(*args, **kwargs)
-            # A small cache may have dropped the entry, and then this is another NaN.
-            stays = key and not ((args or kwargs) and before.maxsize in range(SMALL + 1))
-            return hooks.name_kept_nans(result, lambda: (key, arguments)) if stays else result
+            if key and not self._is_watched:
+                self._name_inner_nans(key, self.cache.cache_info().misses - before.misses)
+            return self._name_nans(result, key, arguments, is_sure=bool(name)) if key else result
 
         try:
             if not (key and name):
@@ -166,6 +167,20 @@ class Watched:
                 self._note_inner_levels(key, name or "", arguments)
             if not hooks.in_worker:
                 self.tally.tell()
+
+    def _name_nans(self, result: Any, key: str, arguments: Arguments, *, is_sure: bool) -> Any:
+        def note(origin: int) -> None:
+            if not is_sure or [*_identities(arguments)]:  # Equal objects are other keys.
+                hooks.tell("entry dropped", key)
+
+        return hooks.name_kept_nans(result, key, lambda: (key, arguments), note)
+
+    def _name_inner_nans(self, key: str, count: int) -> None:
+        """Those entries are in the cache already, so no earlier copy can take a NaN's place."""
+        typed = self.cache.cache_parameters()["typed"]
+        newest = islice(reversed(_parts(self.cache)[1].items()), count) if count > 0 else ()
+        for stored, result in [*newest][::-1]:
+            self._name_nans(result, key, _arguments(stored, typed), is_sure=False)
 
     def _note_inner_levels(self, key: str, name: str, arguments: Arguments) -> None:
         """They may have had any numbers, and any object that this one leads to."""
@@ -558,7 +573,9 @@ def _give(result: Any, /, *_: Any, **__: Any) -> Any:
 
 
 def _is_atomic(value: Any) -> bool:
-    return type(value) in ATOMS or (type(value) is tuple and all(map(_is_atomic, value)))
+    if type(value) is tuple:
+        return all(map(_is_atomic, value))
+    return type(value) in ATOMS and value == value  # A NaN needs its name.
 
 
 def _is_constant(value: Any) -> bool:

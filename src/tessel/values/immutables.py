@@ -17,7 +17,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import nodes
+from tessel.values import hooks, nodes
 
 FIND: nodes.Node = nodes.IMPORTED, __name__, "find"
 #: NumPy's NaN and the standard library's are one object in each process as it is. By id.
@@ -31,6 +31,7 @@ IMPORTED_NANS = {
     )
 }
 _MIN_SWEPT = 4096
+_NAME_BYTES = 13  # Any more name the cache that keeps it.
 _UNHELD = 2  # The references of the table and of the call that counts them.
 
 _names: dict[int, bytes] = {}  # By id.
@@ -69,6 +70,8 @@ def find(name: bytes | None, copy: Any) -> Any:
         return copy
     value = _values.setdefault(_key(name, copy), copy)
     _names[id(value)] = name
+    if value is not copy and (holder := name[_NAME_BYTES:]):
+        hooks.nans_met(holder.decode())
     given.pop(id(value), None)
     if len(_values) > _sweep_at:
         _sweep()
@@ -87,11 +90,12 @@ def give(values: Iterable[Any], origin: int) -> None:
                 given[id(value)] = value
 
 
-def give_again(values: Iterable[Any], origin: int) -> dict[int, Any]:
+def give_again(values: Iterable[Any], origin: int, holder: str) -> dict[int, Any]:
     """Name what any process may make. Return, by their ids, the objects that came first."""
     twins = {}
     for count, value in enumerate({id(each): each for each in values}.values(), 1):
-        if (first := find(name := _name(origin, count), value)) is not value:
+        name = _name(origin, count) + holder.encode()
+        if (first := find(name, value)) is not value:
             twins[id(value)], _names[id(value)] = first, name
             _values[name, type(value), id(value)] = value
     return twins

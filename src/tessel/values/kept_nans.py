@@ -2,29 +2,48 @@
 
 import contextlib
 from collections.abc import Callable
+from decimal import Decimal
+from types import SimpleNamespace
 from typing import Any
+
+import numpy as np
 
 from tessel.cpython.instances import own_dict
 from tessel.values import codec, hooks, immutables
 from tessel.values._walker import is_flat
 from tessel.values.encoder import Encoder
+from tessel.values.marks import Ref
 from tessel.values.members import stop_at_pending
+from tessel.values.modules import is_user_class
+
+_PLAIN = dict, list, tuple, float, complex, SimpleNamespace, Decimal, np.generic
 
 
-def name(result: Any, describe: Callable[[], Any]) -> Any:
-    """Return a new entry's result. `describe` gives what every process knows that entry by."""
+def name(result: Any, holder: str, describe: Callable[[], Any], note: Callable[[int], None]) -> Any:
+    """Return a new entry's result. `describe` gives what every process knows that entry by.
+
+    If it has new NaNs, `note` gets their origin.
+    """
     if is_flat((result,)) or is_flat(result) or codec.is_bare([result]):
         return result
-    encoder, twins = Encoder(stop_at_pending), {}
+    encoder, twins = Encoder(_stop_at_libraries), {}
     with contextlib.suppress(Exception):  # A cache may keep anything.
         encoder.node(result)
     if encoder.unnamed:
         with contextlib.suppress(Exception):
             origin = codec.fingerprint(describe(), stop_at_pending)
-            twins = immutables.give_again(encoder.unnamed, origin)
-    for holder in encoder.objects if twins else ():
-        _swap_inside(holder, twins)
+            twins = immutables.give_again(encoder.unnamed, origin, holder)
+            note(origin)
+    for each in encoder.objects if twins else ():
+        _swap_inside(each, twins)
     return _swapped(result, twins) if twins else result
+
+
+def _stop_at_libraries(item: Any) -> Ref | None:
+    """Most datasets have a NaN for a fill value, and that is their library's."""
+    cls = type(item)
+    is_plain = issubclass(cls, _PLAIN) or is_user_class(cls)
+    return stop_at_pending(item) if is_plain else Ref(0)
 
 
 def _swap_inside(holder: Any, twins: dict[int, Any]) -> None:

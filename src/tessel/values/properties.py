@@ -50,7 +50,19 @@ def watch() -> None:
             return get(self, instance, owner)
         holder = _holder(type(instance), self.attrname)
         hooks.before_entry(variable := Variable(holder, name), instance)
-        compute = functools.partial(get, self, instance, owner)
+
+        def describe() -> Any:
+            kept = holders_of[type(instance)].values()
+            return holder, [item for item in dict_of(instance).items() if item[0] not in kept]
+
+        def note(origin: int) -> None:
+            hooks.tell("property's nan", holder, name, origin, hooks.in_worker)
+
+        def compute() -> Any:
+            value = hooks.name_kept_nans(get(self, instance, owner), holder, describe, note)
+            dict_of(instance)[self.attrname] = value
+            return value
+
         hooks.tell("filling", holder, name)
         try:
             value = dict_of(instance)[self.attrname] = hooks.make_entry(variable, compute, instance)

@@ -1,6 +1,7 @@
 #: Correct scripts that are refused
 #: `is` or `id` on equal numbers, strings, tuples, dates or paths, if such a value has been copied between processes.
-#: Use `==`, or an `Enum` or `object()` as a sentinel.
+#: Use `==`, or an `Enum` or `object()` as a sentinel. Also a NaN object that tasks take from a cache that may have dropped
+#: or cleared entries, from a recursion, or from equal objects' caches or properties. Keep `np.nan` there.
 #: Shows: tests the identity of equal values
 """A number serves as a sentinel."""
 

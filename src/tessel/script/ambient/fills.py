@@ -8,6 +8,7 @@ import collections
 import ctypes
 from typing import Any
 
+from tessel.script.ambient.nans import KeptNans
 from tessel.script.printing.output import Output
 from tessel.script.residue.objects import Named
 from tessel.values import caches, hooks, tally
@@ -70,6 +71,16 @@ class Fills:
         #: By cache, a part of a `Line`, and key.
         self._owned: dict[str, dict[int, dict[int, _Owned]]] = collections.defaultdict(dict)
         hooks.tell = self._tell
+        self._nans = KeptNans(output, self._may_have_evicted)
+        output.notices["property's nan"] = lambda holder, owner, *rest: self._nans.note_property(
+            holder, self._own(owner), *rest
+        )
+
+    def _may_have_evicted(self, cache: str) -> bool:
+        function, made = catalog.objects.get(cache), [*self._made[cache].values()]
+        if (limit := function and function.cache_parameters()["maxsize"]) is None:
+            return False
+        return bool(any(e.unlisted for e in made) or sum(len(e.entries) for e in made) > limit)
 
     def _tell(self, *event: Any) -> None:
         _libc.fflush(_C_STDOUT)
@@ -136,6 +147,7 @@ class Fills:
         if not made.agrees_with(source, entries):
             self._object(cache)
         made.add(source, entries, is_tasks)
+        self._nans.check(cache)
         if made.unlisted:
             tally.unlisted.add(cache)
 
@@ -175,6 +187,8 @@ class Fills:
         return self._objects.names_in(self._output.ticket).own(arguments)
 
     def _forget(self, cache: str, arguments: str = "") -> None:
+        if not arguments:
+            self._nans.doubt(cache)
         self._printers.pop(cache, None)
         self._made.pop(cache, None)
         self._owned.pop(cache, None)
