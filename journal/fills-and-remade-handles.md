@@ -27,6 +27,16 @@ The first rule compared only a table's keys, and gave up on a module in three mo
 | Over 128 MiB sent, or over 1,024 entries | After 4 MiB, large arrays and 64 KiB stretches of the pickle are inputs, each sent once. | A pickle for each entry would part what two entries share. |
 | A record from an import | It goes with its path, and a worker uses its own object. | The path alone would miss changes that nothing watches. |
 
+Old and new ran side by side, on 2 slots each, with a load of 110:
+
+| Script | Old | New |
+| --- | --- | --- |
+| The script's CPU for a plain call, with pandas and SciPy loaded; three rounds | 0.51, 0.36, 0.35 ms | 0.61, 0.36, 0.31 ms |
+| 8 MiB more before each of 24 calls; one run | Stopped at the limit on a call's size | 14 s |
+| One more entry before each of 3,000 calls; one run | 34 s, and wrong | 52 s |
+
+Each change still pickles and applies the whole cache, so a script that adds an entry before each call takes quadratic time.
+
 ## A handle that is made anew
 
 A hash that the script had fed began empty in a task. Refusing every such handle would refuse a lazy `splu`, which is right.
