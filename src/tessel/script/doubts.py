@@ -58,6 +58,7 @@ class Doubts:
         if not self._lock._is_owned() and self._lock.acquire(blocking=False):
             try:
                 self._ambient.before_print()
+                self._aliases.before_print()
                 gaps.raise_for_reads()
             finally:
                 self._lock.release()

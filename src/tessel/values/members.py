@@ -84,8 +84,9 @@ def _open_parts(value: Any) -> list[Any]:
     """Return those that are not copied on a write. `ds[name]` has the dataset's own variable."""
     cls = type(value)
     if _library[cls] == "pandas" and hasattr(cls, "mgr_locs"):  # A block.
-        is_alone = type(value.values) is np.ndarray and not value.refs.has_reference()
-        return [value.values] if is_alone and not value.values.dtype.hasobject else []
+        is_plain = type(values := value.values) is np.ndarray and not values.dtype.hasobject
+        is_arrows = hasattr(type(values), "_box_pa")
+        return [values] if (is_plain or is_arrows) and not value.refs.has_reference() else []
     if _library[cls] == "pandas" and hasattr(cls, "iloc"):
         return [value.attrs, *_inside(value.attrs), *value.axes]  # Axes are renamed in place.
     if _library[cls] != "xarray" or cls.__name__ not in ("Variable", "Dataset"):
@@ -145,13 +146,13 @@ def mutable_objects(roots: Any, refer: Callable[[Any], Any] | None = None) -> li
     return list(numbered(_walk(roots, refer)).values())
 
 
-def identities(group: list[Any]) -> tuple[dict[int, Any], dict[int, Any]]:
-    """Return a group's mutable objects, and its `column_arrays`, by number in its stored form."""
+def identities(group: list[Any]) -> tuple[dict[int, Any], dict[int, Any], list[Any]]:
+    """Return a group's mutable objects and `column_arrays`, by tag, and its frames' blocks."""
     if is_bare(group):
-        return {WHOLE: group[0]}, {}
+        return {WHOLE: group[0]}, {}, []
     encoder = _walk(group, None)
     if not encoder.sealed:
-        return numbered(encoder), {}
+        return numbered(encoder), {}, []
     objects = encoder.objects
     columns = column_arrays(objects)
     loose = _arrays_of([each for each in objects if _is_extension[type(each)]], objects)
@@ -159,7 +160,7 @@ def identities(group: list[Any]) -> tuple[dict[int, Any], dict[int, Any]]:
         indexes = [span for span, owner in encoder.sealed if hasattr(type(owner), "set_names")]
         enclosed = {*columns, *itertools.chain(*indexes)}
         loose = {number: array for number, array in loose.items() if number not in enclosed}
-    return numbered(encoder) | loose, columns
+    return numbered(encoder) | loose, columns, frame_blocks(objects)
 
 
 def all_objects(group: list[Any]) -> list[Any]:
@@ -189,24 +190,41 @@ def column_arrays(objects: Sequence[Any], *, unless_shared: bool = False) -> dic
 
     With `unless_shared`, skip those that pandas would copy before a write.
     """
+    blocks = (b for b in frame_blocks(objects) if not (unless_shared and b.refs.has_reference()))
+    return _arrays_of([block.values for block in blocks], objects)
+
+
+def frame_blocks(objects: Sequence[Any]) -> list[Any]:
     if "pandas" not in sys.modules:
-        return {}
+        return []
     classes = {cls for cls in set(map(type, objects)) if _is_frame[cls]}
-    columns = []
-    for item in objects if classes else ():
-        if type(item) in classes and not hooks.is_pending(item):
-            blocks = item._mgr.blocks
-            columns += [b.values for b in blocks if not (unless_shared and b.refs.has_reference())]
-    return _arrays_of(columns, objects)
+    frames = (item for item in objects if type(item) in classes) if classes else ()
+    return [block for frame in frames if not hooks.is_pending(frame) for block in frame._mgr.blocks]
+
+
+def blocks_of(refs: Any) -> list[Any]:
+    """Return the living blocks and indexes that pandas knows to share memory."""
+    return [block for each in refs.referenced_blocks if (block := each()) is not None]
+
+
+def values_of(block: Any) -> Any:
+    if hooks.is_pending(block):
+        return None
+    return block.values if hasattr(type(block), "mgr_locs") else vars(block).get("_data")
+
+
+def parts_of(column: Any) -> list[Any]:
+    """Return what a write changes: its NumPy arrays, or else the column itself."""
+    if not _is_extension[type(column)] or hooks.is_pending(column):
+        return [column]
+    parts = (getattr(column, name, None) for name in ("_ndarray", "_data", "_mask"))
+    return [part for part in parts if isinstance(part, np.ndarray)] or [column]
 
 
 def _arrays_of(columns: list[Any], objects: Sequence[Any]) -> dict[int, Any]:
-    ids = set(map(id, columns))
-    for column in columns:
-        if _is_extension[type(column)] and not hooks.is_pending(column):
-            ids.update(id(getattr(column, name, None)) for name in ("_ndarray", "_data", "_mask"))
-    arrays = (pair for pair in enumerate(objects) if type(pair[1]) is np.ndarray) if ids else ()
-    return {number: array for number, array in arrays if id(array) in ids}
+    parts = itertools.chain.from_iterable(map(parts_of, columns))
+    ids = {id(part) for part in parts if not hooks.is_pending(part)}
+    return {number: item for number, item in enumerate(objects if ids else ()) if id(item) in ids}
 
 
 @ByClass

@@ -21,6 +21,8 @@ View = Window | tuple[()] | None
 #: the first tag there; then a `View`, or for a change where the log is that may have made it, or
 #: 0 if the call did.
 Run = tuple[int, int, int, int, int, Any]
+#: A column's memory: where it is and its tag, the same in an output, and which is in a frame.
+Link = tuple[int, int, int, int, bool, bool]
 #: The `parameter` of a review whose shares are values of a table, and not views of it.
 OF_A_TABLE = "a defaultdict"
 
@@ -39,6 +41,9 @@ class Review(NamedTuple):
     parameter: str  #: The name of a source.
     #: Outputs with members that their argument no longer holds, and the first tag of those.
     aside: Sequence[tuple[int, int]] = ()
+    links: Sequence[Link] = ()  #: The rest is for `objects.sharing.frames`.
+    has_raw_write: bool = False  #: A column changed under a raw array.
+    has_compared: bool = False  #: NumPy told the task that two arrays share no memory.
 
 
 class Failure(NamedTuple):

@@ -21,22 +21,27 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tessel.cpython.instances import own_dict
+from tessel.objects.sharing import raw_arrays
 from tessel.protocol.work import Call
 from tessel.values import arrays, codec, hooks, recorder
 from tessel.values._digest import Sample, doubtful
 from tessel.values.members import (
+    blocks_of,
     column_arrays,
     count_inside,
     decoded_identities,
     identities,
     mutable_objects,
+    parts_of,
+    values_of,
 )
 from tessel.values.nodes import ATOMS
 from tessel.values.outlines import Allowance, is_same, outline, take_digest
-from tessel.values.report import Review, Run, View
+from tessel.values.report import Link, Review, Run, View
 from tessel.values.windows import may_overlap, window_of
 from tessel.worker.appends import appended_to
 from tessel.worker.arguments import Arguments
+from tessel.worker.columns import RawUses
 from tessel.worker.programs import Program
 from tessel.worker.versions import Versions
 
@@ -98,20 +103,17 @@ class Matching:
         self.aside: list[tuple[int, int]] = []  #: As in a `Review`.
         self.is_apart = False  #: Two outputs share something.
         self.example: Any = None  #: A shared object.
+        self.links: list[Link] = []
+        self.live_columns: list[Source] = []  #: Those of inputs that were handed on to be read.
 
     def search(self, outputs: dict[int, list[Any]], reads: list[Source], results: int = 0) -> None:
-        """Look in the outputs for the unchanged objects, the read ones and each other's.
-
-        A frame's share of what was read ends at a write, so it is reported for no output.
-        """
+        """Look in the outputs for the unchanged objects, the read ones and each other's."""
         owners: dict[int, int] = {}  # The output that each followed object went to.
         earlier: list[Source] = []
         for where, group in outputs.items():
-            objects, columns = _contents(group)
-            for source, _, _ in _meetings(reads if columns else [], columns, all_overlaps=True):
-                if source.where is not None:
-                    self.example = self.example if self.review.shares else source.instance
-                    _extend(self.review.shares, source, 0, source.tag, None)
+            objects, columns, blocks = _contents(group)
+            others = [each for each in (*earlier, *reads) if each.where is not None]
+            self._link([*others, *self.live_columns], where, objects, columns, blocks)
             every = objects | columns if where > results else objects
             for source, tag, view in _meetings(self.same, every, all_overlaps=False):
                 if owners.setdefault(id(source), where) == where:
@@ -130,16 +132,45 @@ class Matching:
             if len(outputs) > 1:
                 earlier += [Source(instance, where, tag) for tag, instance in every.items()]
 
+    def _link(
+        self, sources: list[Source], where: int, objects: dict[int, Any], columns: dict[int, Any],
+        blocks: list[Any],
+    ) -> None:  # fmt: skip
+        """Note the memory that an output shares by way of frames; see `objects.sharing.frames`."""
+        if not (sources and "pandas" in sys.modules):
+            return
+        by_id = {id(source.instance): source for source in sources}
+        tags = {id(column): tag for tag, column in columns.items()}
+        found, alone = [], {}
+        for block in blocks:
+            own = [tags[id(part)] for part in parts_of(block.values) if id(part) in tags]
+            parts = (part for each in blocks_of(block.refs) for part in parts_of(values_of(each)))
+            if not block.refs.has_reference():
+                alone |= {tag: columns[tag] for tag in own}
+                continue
+            for source in filter(None, map(by_id.get, dict.fromkeys(map(id, parts)))):
+                found += [(source, tag, True, True) for tag in own]
+        for source, tag, _ in _meetings(sources if alone else [], alone, all_overlaps=True):
+            found.append((source, tag, False, True))
+        framed = column_arrays([source.instance for source in sources])
+        known = [*(sources[at] for at in framed), *self.live_columns]
+        for source, tag, _ in _meetings(known, objects, all_overlaps=True):
+            found.append((source, tag, True, False))
+        for source, tag, was_framed, is_framed in found:
+            self.links.append((source.where or 0, source.tag, where, tag, was_framed, is_framed))
+            self.example = self.example if self.review.shares else source.instance
+
     def conclude(self, continued: list[int]) -> Review | None:
         """Return None if each written version has the tags of the one before, and nothing more."""
-        review = self.review
+        review = self.review._replace(links=self.links) if self.links else self.review
         stayed = sum(
             count
             for origin, first, count, where, tag, view in review.moves
             if (origin, first, view) == (where, tag, None)
         )
         is_usual = stayed == len(self.same) == sum(run[2] for run in review.moves)
-        if (is_usual or not (continued or review.moves)) and not (review.changes or review.shares):
+        has_news = review.changes or review.shares or review.has_raw_write or review.has_compared
+        if (is_usual or not (continued or review.moves)) and not (has_news or review.links):
             return None
         return review._replace(replaced=continued)
 
@@ -214,6 +245,8 @@ class Sharing:
         self._may_wait = True  # Whether the script can do without a review.
         self._has_copies = False  # Whether the task can reach objects that may have some.
         recorder.after_log = self._after_log
+        self._raw_uses = RawUses()
+        raw_arrays.listen(self._raw_uses)
 
     def begin(
         self, call: Call, program: Program, arguments: Arguments, *, has_copies: bool
@@ -223,6 +256,7 @@ class Sharing:
         self._has_copies, self._may_wait = has_copies, not has_copies
         self._ticket, self._is_compared = call.ticket, False
         self._logs = call.inputs[1:] if program.name == "tessel.replay" else _NO_LOGS
+        self._raw_uses.may_write, self._raw_uses.has_compared = bool(arguments.writes), False
         by_value = arguments.written_by_value()
         self._follow(0, by_value)
         for position, write, is_written, group, objects in arguments.inputs_taken():
@@ -246,6 +280,16 @@ class Sharing:
         self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
     ) -> Matching | None:
         """Look at a call's outputs, unless they can have nothing to do with any copy."""
+        if "pandas" not in sys.modules or not any(uses := self._raw_uses.take()):
+            return self._match(call, program, arguments, groups)
+        self._may_wait = False
+        matching = self._match(call, program, arguments, groups) or Matching([], [])
+        matching.review = matching.review._replace(has_raw_write=uses[0], has_compared=uses[1])
+        return matching
+
+    def _match(
+        self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
+    ) -> Matching | None:
         if program.results == 1 and arguments.writes and type(groups[0][0]) is np.ndarray:
             _tell_if_equal(groups[0][0], [group[0] for group in arguments.writes])
         if recorder.borrowed:
@@ -283,6 +327,9 @@ class Sharing:
         if arguments.has_live:
             inside = mutable_objects([item for group in arguments.live_values() for item in group])
             reads += [Source(item, None, 0) for item in inside]
+            for taken in arguments.inputs_taken() if "pandas" in sys.modules else ():
+                columns = {} if taken.is_written else identities(taken.group)[1]
+                matching.live_columns += (Source(c, ~taken.position, n) for n, c in columns.items())
         if matching.same or reads or len(mutable) > 1:
             # Written arguments come first, since a result may be a view of one.
             mutable.sort(key=lambda at: at <= program.results)
@@ -303,7 +350,7 @@ class Sharing:
         review = matching.conclude(self._continued)
         if review is None:
             return None
-        name = arguments.holder_of(matching.example) if review.shares else ""
+        name = arguments.holder_of(matching.example) if review.shares or review.links else ""
         return review._replace(parameter=name, aside=matching.aside)
 
     def unused(self) -> list[int]:
@@ -438,7 +485,7 @@ def _reads(arguments: Arguments) -> list[Source]:
     ]
 
 
-def _contents(group: list[Any]) -> tuple[dict[int, Any], dict[int, Any]]:
+def _contents(group: list[Any]) -> tuple[dict[int, Any], dict[int, Any], list[Any]]:
     if type(group[0]) is recorder.Handle:
-        return recorder.offered(group[0]), {}
+        return recorder.offered(group[0]), {}, []
     return identities(group)

@@ -13,6 +13,7 @@ import contextlib
 import functools
 import gc
 import math
+import sys
 import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
@@ -26,6 +27,8 @@ from tessel.cpython import native
 from tessel.objects.containers import is_users_class
 from tessel.objects.renaming import pointers
 from tessel.objects.renaming.objects import Objects
+from tessel.objects.sharing import raw_arrays
+from tessel.objects.sharing.columns import Columns
 from tessel.objects.sharing.copies import (
     CALL,
     DROP,
@@ -52,7 +55,7 @@ from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
 from tessel.values.errors import TaskMisuse
-from tessel.values.members import WITHOUT_IDENTITY, column_arrays, decoded_identities, numbered
+from tessel.values.members import WITHOUT_IDENTITY, column_arrays, decoded_identities, frame_blocks, numbered
 from tessel.values.outlines import Allowance
 from tessel.values.report import Review
 
@@ -108,6 +111,10 @@ class Aliases:
         self._copies = Copies()
         self._log, self._newest = self._copies.log.add, self._copies.log.newest
         self._keeper = Keeper(objects, self._log)
+        self._columns = Columns(
+            self._keeper, self._copies, objects.lock, self._now, self._settle, self._before_watch
+        )
+        raw_arrays.listen(self._columns)
         self.defaults = Defaults(link, sites, lock, self.filling)
         self._suspects, self._for_sweeps = Suspects(), Allowance(_SHARE_FOR_FEW)
         #: By site, for calls in a loop: the numbers of a call's objects, and what `_lend` gave.
@@ -171,7 +178,11 @@ class Aliases:
             self.defaults.note_call(ticket, site, encoder)
         if self.defaults.views:
             self.defaults.await_viewed()
+        if self._columns.watched:
+            self._columns.check()
         if writes:
+            if "pandas" in sys.modules:
+                self._columns.hand_over(ticket, encoder.objects[:written])
             keeper.last_writer = ticket
             if len(writes) == 1:
                 self._written.add(first)
@@ -263,7 +274,14 @@ class Aliases:
         self, version: int, data: codec.Buffer, into: Sequence[Any], is_filled: bool
     ) -> list[Any]:
         if not self.is_involved(version, data):
-            return [*into] if is_filled else codec.decode(data, into)
+            if is_filled or data[0] in (codec.ATOM_FORM[0], codec.ARRAY_FORM[0]):
+                return [*into] if is_filled else codec.decode(data, into)
+            group, objects = codec.load(data, into)
+            if frame_blocks(objects):
+                self._look_around(now := self._now())
+                roots = self._lend_columns(objects, tokens := dict[int, int](), now)
+                self._log((SYNC, now, version, tokens, [], roots))
+            return group
         keeper = self._keeper
         if not into:
             self.release_sources(version, data, into)
@@ -285,9 +303,7 @@ class Aliases:
         tagged = tagged or decoded_identities(group, objects)
         self.on_sync(version, tagged)
         tokens = {tag: keeper.lend(item, now).token for tag, item in tagged.items()}
-        for tag, array in column_arrays(objects).items():
-            kept = keeper.lend(array, now)
-            tokens[tag], kept.is_column = kept.token, True
+        roots = self._lend_columns(objects, tokens, now)
         if any(_is_users[type(item)] and _has_noticed_end(item) for item in tagged.values()):
             self.mortal_ticket = self.mortal_ticket or 1
         for tag in tokens.keys() - healed:
@@ -302,8 +318,16 @@ class Aliases:
                 found = filter(None, map(keeper.by_token.get, others))
                 apart = (each for each in found if not are_one(own.instance, each.instance))
                 self._doubled += ((own, each, why) for each in apart)
-        self._log((SYNC, now, version, tokens, healed))
+        self._log((SYNC, now, version, tokens, healed, roots))
         return group
+
+    def _lend_columns(self, objects: list[Any], tokens: Tokens, now: float) -> Tokens:
+        """Add a synced version's columns to `tokens`. Return those of the roots of any views."""
+        for tag, array in column_arrays(objects).items():
+            tokens[tag] = self._keeper.lend(array, now).token
+        self._columns.note(objects)
+        views = ((tag, self._keeper.by_token[token]) for tag, token in tokens.items())
+        return {tag: kept.root.token for tag, kept in views if kept.base is not None}
 
     @contextlib.contextmanager
     def releasing(self) -> Iterator[None]:
@@ -320,7 +344,22 @@ class Aliases:
         kept = self._keeper.by_id
         return self._keeper.updating([kept[key] for key in kept.keys() & containers], self._now())
 
+    def before_print(self) -> None:
+        if self._columns.watched:
+            self._columns.check()
+            self._advance()
+            self._raise_fault()
+
+    def _before_watch(self) -> None:
+        self._link.tell_dropped()
+        self._output.watch_prints()
+
+    def _settle(self) -> None:
+        self._catch_up(self._logged)
+        self._raise_fault()
+
     def after_sync(self) -> None:
+        self._columns.check()
         if self.mortal_ticket and not self._sites.mapping:
             self._let_mortals_go()
         if gaps.exist():
@@ -334,6 +373,7 @@ class Aliases:
 
     def check(self) -> None:
         """Raise if a stale copy has been used. Every task must have settled."""
+        self._columns.check()
         self.sweep()
         now = self._now()
         for kept in self._keeper.sampled():
@@ -349,7 +389,7 @@ class Aliases:
         reached, copied = min(self._advance(), unlogged), self._copies.in_script
         self._keeper.sweep(
             time or self._now(),
-            lambda kept: kept.lent + 1 >= reached or kept.token in copied,
+            lambda kept: kept.lent + 1 >= reached or kept.token in copied or self._is_framed(kept),
         )
         with self._copies.lock:
             self._suspects.synced = {
@@ -358,6 +398,9 @@ class Aliases:
                 if kept.instance is not None
                 and (synced + 1 >= reached or self._copies.has_rivals(kept.token))
             }
+
+    def _is_framed(self, kept: Kept) -> bool:
+        return -kept.root.token in self._copies.frames.of
 
     def forget(self, instance: object) -> None:
         """Give up every reference to an array that is about to be resized."""
@@ -382,9 +425,7 @@ class Aliases:
             ):
                 kept = keeper.lend(item, ticket, checksums.get(number) if checksums else None)
                 tokens[number] = kept.token
-                kept.is_column |= number in columns
                 if number < written:
-                    keeper.note_write(kept, ticket)
                     keeper.absorb_views(kept)
                 elif _is_users[type(item)] and _has_noticed_end(item):
                     self.mortal_ticket = ticket
@@ -392,6 +433,8 @@ class Aliases:
                 if kept.base is not None:
                     lent.add(kept.root)
                     bases[number] = kept.root.token, kept.window(), keeper.number_of(item)
+        if columns:
+            self._columns.note(encoder.objects[written:])
         # Ids tell only while their objects are kept, and a view may be kept by way of its like.
         if len(lent) == len(tokens) == len(encoder.numbers) and not (checksums or encoder.sealed):
             is_kept = encoder.numbers.keys() <= keeper.by_id.keys() and ticket != self.mortal_ticket
@@ -419,7 +462,7 @@ class Aliases:
             self._catch_up(self._link.next_ticket - 1)
             with self._copies.lock:
                 rivalled = set(filter(self._copies.has_rivals, self._copies.in_script))
-            self._keeper.sweep(self._now(), lambda kept: kept.token in rivalled)
+            self._keeper.sweep(self._now(), lambda kept: kept.token in rivalled or self._is_framed(kept))
             self.sweep()
 
     def _note_dropped(self, versions: list[int]) -> None:
@@ -481,9 +524,6 @@ class Aliases:
         with copies.lock:
             self._heals |= copies.has_copies(version)
             is_behind = not copies.named_originals(version) <= keeper.by_token.keys()
-            heirs = copies.heirs(version) & keeper.by_token.keys()
-        if any(keeper.by_token[token].is_column for token in heirs):
-            self._catch_up(self._ticket)  # A later call's frame may share that column too.
         if is_behind:
             self._catch_up(min(int(keeper.last_parting), self._link.next_ticket - 1))
         with copies.lock:
@@ -535,7 +575,12 @@ class Aliases:
         confusion, causes = self._copies.confusion, self._copies.fault
         if not (causes := causes or (confusion[1] if confusion else ())):
             return
-        if self._copies.fault or not confusion:
+        if self._copies.was_compared:
+            trouble = (
+                "NumPy was asked whether they share memory. Line by line they may, but here they"
+                " are copies. Have the task return or store a copy (`x.copy()`)"
+            )
+        elif self._copies.fault or not confusion:
             trouble = (
                 "one of the two was changed while the other was still in use. Line by line the"
                 " change would show in both, but here they are copies. Have the task return or"

@@ -17,22 +17,13 @@ import collections
 import itertools
 import marshal
 import threading
-import weakref
 import zlib
 from collections.abc import Container, Hashable, Iterable, Iterator
 from typing import Any
 
 from tessel.objects.sharing.arenas import Arena
-from tessel.objects.sharing.originals import (
-    Cause,
-    Copy,
-    Fault,
-    Form,
-    Holder,
-    Memory,
-    Original,
-    Place,
-)
+from tessel.objects.sharing.frames import Frames
+from tessel.objects.sharing.originals import Cause, Copy, Fault, Form, Holder, Original, Place
 from tessel.objects.sharing.twins import Given, Twins
 from tessel.values import arrays
 from tessel.values.codec import WHOLE
@@ -42,7 +33,8 @@ from tessel.values.report import OF_A_TABLE, Review, Run, View, Window
 from tessel.values.windows import Extent, may_overlap, nested, phantom
 
 #: Events. Each is a tuple of one of these, its time, and the other arguments of its method below.
-CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP, EXPOSE, IN_PLACE = range(12)
+CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP, EXPOSE = range(11)
+IN_PLACE, SEEN, COMPARE, HAND_OVER, UNFRAME, LET_GO = range(11, 17)  #: These are for `Frames`.
 _CHUNK = 512  # Few, so that events are gone before the collector has moved them twice.
 _LOOSE_CHUNKS = 512  # About 20 MB. Beyond that, memory matters more than the time that zlib takes.
 Tokens = dict[int, int]  #: By tag.
@@ -104,21 +96,25 @@ class Copies:
         self.in_script: dict[int, Place] = {}  #: By token.
         self.has_shared = False
         self.fault: Fault = ()  #: For the first stale copy that was used.
+        self.was_compared = False  #: That use was to ask whether two copies share memory.
         self.sound_until = float("inf")  #: The time of that use, or of the confusion.
         self._holders: dict[int, Holder] = {}  # By version.
-        self._memories = weakref.WeakValueDictionary[Hashable, Memory]()  # By anchor.
+        self.frames = Frames()
+        self._handed: tuple[list[int], list[int]] = [], []  # See `_handed_over`.
         self._synced: dict[int, Tokens] = {}  # For syncs still in the log.
         self._suspects: dict[int, Place] = {}  # Synced copies that were set aside, by token.
         self._handlers: list[Any] = [
             *(self._call, self._sync, self._script_changed),
             *(self._gone, self._merged, self._adjoined, self._overwritten),
-            *(self._woken, self._swept, self._dropped, self._exposed, self._in_place),
+            *(self._woken, self._swept, self._dropped, self._exposed),
+            *(self._in_place, self._seen, self._compared),
+            *(self._handed_over, self._unframed, self._let_go),
         ]
 
     def advance(self, settled: int) -> float:
         """Go through the log as far as calls have settled. Return a ticket that it has reached."""
         reviews = itertools.chain.from_iterable(self.reviews.values())
-        if not (self.has_shared or self._synced or any(review.shares for review in reviews)):
+        if not (self.has_shared or self._synced or any(one.shares or one.links for one in reviews)):
             self.reviews.clear()
             if self.log.skip(settled):
                 return settled
@@ -130,6 +126,7 @@ class Copies:
                 events.popleft()
                 # Until something is shared there are no copies, and most events change nothing.
                 if self.has_shared or kind == SYNC or (kind == CALL and event[1] in self.reviews):
+                    self.frames.time = max(self.frames.time, event[1])
                     self._handlers[kind](*event[1:])
                     if (self.fault or self.confusion) and event[1]:
                         self.sound_until = min(self.sound_until, _acts_at(event))
@@ -143,10 +140,6 @@ class Copies:
     def named_originals(self, version: int) -> set[int]:
         """Return their tokens, as of where the log is."""
         return {token for one in self._originals(version) for token in one.whole.named}
-
-    def heirs(self, version: int) -> set[int]:
-        """Return the tokens of the objects that a sync could put in place of its copies."""
-        return {token for one in self._originals(version) for token in one.whole.heirs}
 
     def sources(self, version: int, own: Container[int] = ()) -> set[int]:
         """Return the others that may hold the script's own objects, of which this has copies.
@@ -234,13 +227,40 @@ class Copies:
                 self._overwritten(inputs[1] if is_replay else ticket, old)
                 if (holder := holders.pop(old, None)) is not None:
                     holders[new], holder.version, holder.ticket = holder, new, ticket
-        for review in self.reviews.pop(ticket, ()):
-            self.has_shared |= bool(review.shares)
+        reviews = self.reviews.pop(ticket, [])
+        if reviews or (writes and (self.frames.of or self.frames.exposed or self._handed[0])):
+            roots = {tag: bases[tag][0] if tag in bases else one for tag, one in tokens.items()}
+            self._call_with_frames(ticket, site, inputs, writes, first, roots, reviews)
+        for review in reviews:
+            self.has_shared |= bool(review.shares or review.links)
             if self.has_shared:
                 self._review(review, ticket, inputs, tokens, bases, Cause(site, review.parameter))
         if self._synced and holders:
             for version in (*inputs, *range(ticket + 1, first + len(writes))):
                 self._name_heirs(version)
+
+    def _call_with_frames(
+        self, ticket: int, site: int, inputs: list[int], writes: Any, first: int, roots: Tokens,
+        reviews: list[Review],
+    ) -> None:  # fmt: skip
+        frames, (handed, exposed), self._handed = self.frames, self._handed, ([], [])
+        own = [-token for token in handed]
+        written = [*own, *filter(None, writes)]
+        for review in reviews:
+            if review.has_raw_write:
+                self.fault = self.fault or frames.shared(written)
+            if review.has_compared:
+                self._compared(ticket, [*roots.values()], inputs)
+        self.fault = self.fault or frames.write(written)
+        frames.carry(own, [new for new, old in enumerate(writes, first) if not old], exposed)
+        for new, old in enumerate(writes, first):
+            frames.carry([old], [new], [])
+        for review in reviews:
+            for where, tag, to, new_tag, *kinds in review.links:
+                version = where and (ticket + where if where > 0 else inputs[~where])
+                if member := version or -roots.get(tag, 0):
+                    cause = Cause(site, review.parameter)
+                    frames.link((member, tag), (ticket + to, new_tag), kinds, cause)
 
     def _review(
         self, review: Review, ticket: int, inputs: list[int], tokens: Tokens, bases: Bases,
@@ -272,9 +292,6 @@ class Copies:
         for version, old, place, to, tag, view in objects(review.shares):
             key, base = (old, None) if version else (tokens[old], bases.get(old))
             for source, form in place or self._originate(ticket, version, key, base, cause):
-                if to == ticket:
-                    form.original.memory.framed = (cause,)
-                    continue
                 copy = made.setdefault((source, to), Copy(cause))
                 if view is None:
                     copy.set_name(form, (base and base[2]) or source.name_of(form))
@@ -294,7 +311,6 @@ class Copies:
             self._enter(ticket, version, key, *place[0])
         else:
             original.anchor = self._anchor(key, base)
-            original.memory = self._memories.setdefault(original.anchor[0], original.memory)
             self.in_script[key] = place
             original.whole.named[key] = original.home
             original.whole.name_heir(key)
@@ -315,9 +331,11 @@ class Copies:
                 for _, form in _current(place) if tag in tokens else ():
                     form.name_heir(tokens[tag])
 
-    def _sync(self, time: float, version: int, tokens: Tokens, healed: list[int]) -> None:
+    def _sync(self, time: float, version: int, tokens: Tokens, healed: list[int], roots: Tokens) -> None:
         """`healed` has the tags for which the script's own objects stood in."""
         self._synced.pop(version, None)
+        if version in self.frames.of:
+            self.frames.sync(version, tokens | roots)
         places = self._places(version)
         for tag in places.keys() - healed:
             for copy, form in places[tag]:
@@ -327,7 +345,7 @@ class Copies:
                     self._refuse_if_stale(copy, form)
                 if tag not in tokens:
                     form.note_end(copy, time)
-                elif _current([(copy, form)]):
+                elif form.leaver is not copy:
                     self.in_script.setdefault(tokens[tag], []).append((copy, form))
                     form.named[tokens[tag]] = copy
                     form.name_heir(tokens[tag])
@@ -336,11 +354,26 @@ class Copies:
     def _script_changed(self, since: float, token: int) -> None:
         self._change(self.in_script.get(token, []), since)
 
-    def _in_place(self, since: float, tokens: list[int]) -> None:
-        """A synced view sees a write, which pandas keeps from it if two frames have the memory."""
-        for token in tokens:
-            for _, form in _current(self.in_script.get(token, [])):
-                self.fault = self.fault or form.original.memory.framed
+    def _in_place(self, time: float, token: int) -> None:
+        self.fault = self.fault or self.frames.write([-token])
+
+    def _seen(self, time: float, token: int, since: float) -> None:
+        self.fault = self.fault or self.frames.seen(token, since)
+
+    def _compared(self, time: float, tokens: list[int], versions: Iterable[int] = ()) -> None:
+        if not self.fault:
+            self.fault = self.frames.compared([*versions, *(-token for token in tokens)])
+            self.was_compared = bool(self.fault)
+
+    def _handed_over(self, ticket: int, tokens: list[int], exposed: list[int]) -> None:
+        """The next call writes frames in these roots. The script has raw arrays of the last."""
+        self._handed = tokens, exposed
+
+    def _unframed(self, time: float, token: int) -> None:
+        self.frames.unframe(-token)
+
+    def _let_go(self, time: float, token: int) -> None:
+        self.frames.drop([-token])
 
     def _gone(self, time: float, token: int) -> None:
         was_unseen = self._suspects.pop(token, None)
@@ -403,6 +436,8 @@ class Copies:
         self._suspects.clear()
 
     def _dropped(self, time: float, versions: Iterable[int]) -> None:
+        if self.frames.of or self.frames.exposed:
+            self.frames.drop(versions)
         for version in versions if self._holders else ():
             if holder := self._holders.pop(version, None):
                 holder.empty()
@@ -410,9 +445,7 @@ class Copies:
     def _change(self, place: Place, since: float) -> None:
         for copy, form in _current(place):
             self._refuse_if_stale(copy, form)
-            if (is_apart := form.original.memory.framed) and form.original.anchor:
-                self._memories.pop(form.original.anchor[0], None)
-            for other in () if is_apart else form.original.overlapping(form):
+            for other in form.original.overlapping(form):
                 if (rival := other.note_change(copy, since)) is not None:
                     self.fault = self.fault or form.blame(copy, rival)
             form.leaver = copy
@@ -429,9 +462,4 @@ def _acts_at(event: tuple[Any, ...]) -> float:
 
 
 def _current(place: Place) -> Place:
-    return [
-        (copy, form)
-        for copy, form in place
-        if form.leaver is not copy
-        if copy.may_be_scripts or not form.original.memory.framed
-    ]
+    return [(copy, form) for copy, form in place if form.leaver is not copy]

@@ -5,12 +5,10 @@ of an array that it does not have go into one `Arena`. Any pair that is still ap
 """
 
 import functools
-import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
-from numpy.lib.stride_tricks import as_strided
 
 from tessel.cpython import native
 from tessel.cpython.instances import own_dict
@@ -18,7 +16,7 @@ from tessel.objects.renaming.census import owner_of
 from tessel.objects.renaming.memory import is_array
 from tessel.objects.renaming.objects import Objects
 from tessel.objects.sharing.arenas import OBJECTS, Arena
-from tessel.objects.sharing.kept import Keeper, Kept
+from tessel.objects.sharing.kept import Keeper
 from tessel.objects.sharing.originals import Fault, Form, Place
 from tessel.usercode.sites import has_finalizer
 from tessel.values import codec, hooks, reducers
@@ -136,9 +134,7 @@ class Healing:
         return other if whole is None else own_dict(whole)
 
     def _view(self, whole: Any, window: Window | None, copy: np.ndarray) -> Any:
-        look: Callable[[Any], Any] = functools.partial(_view_like, copy, window)
-        if (kept := self._keeper.by_id.get(id(whole))) and kept.is_column:
-            look = functools.partial(_view_of_column, kept.root, look)
+        look = functools.partial(_view_like, copy, window)
         if type(whole) not in native.real_types:
             return look(whole)
         view = self._objects.peek(whole, None, look)
@@ -203,14 +199,6 @@ def _view_like(copy: np.ndarray, window: Window | None, whole: Any) -> np.ndarra
     if view is None or (view.shape, view.itemsize) != (copy.shape, copy.itemsize):
         return None
     return _dressed_as(copy, view.view(copy.dtype))
-
-
-def _view_of_column(root: Kept, look: Callable[[Any], Any], column: Any) -> Any:
-    """Return a view that its own views keep alive, so that it shows whether any is in use."""
-    if (view := look(column)) is not None:
-        view = _dressed_as(view, as_strided(view))
-        root.synced_views += (weakref.ref(view),)
-    return view
 
 
 def _dressed_as(copy: np.ndarray, view: np.ndarray) -> np.ndarray:

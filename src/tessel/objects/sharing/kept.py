@@ -22,7 +22,7 @@ from tessel.cpython.instances import own_dict
 from tessel.objects.renaming.census import owner_of
 from tessel.objects.renaming.memory import Region, is_array, is_covered, layout_of
 from tessel.objects.renaming.objects import Objects
-from tessel.objects.sharing.copies import ADJOIN, CHANGE, GONE, IN_PLACE, MERGE
+from tessel.objects.sharing.copies import ADJOIN, CHANGE, GONE, LET_GO, MERGE, SEEN
 from tessel.objects.sharing.originals import view_numbers
 from tessel.values._digest import Sample, digest, doubtful
 from tessel.values.outlines import array_outline, is_same, is_small, outline, take_digest
@@ -38,7 +38,7 @@ _YOUNG_CALLS, _FIRST_SWEEP = 3, 16
 class Kept(Sample):
     __slots__ = (
         *("base", "has_lent_its_dict", "is_over_a_buffer", "key", "lent", "outline", "token"),
-        *("encoded", "is_column", "synced_views", "views"),
+        *("block", "encoded", "is_pandas_own", "is_written", "refs", "views", "was_asked"),
     )
 
     def __init__(self, instance: object, token: int) -> None:
@@ -48,8 +48,12 @@ class Kept(Sample):
         self.lent = 0.0  #: When a copy of it may last have been made.
         self.is_over_a_buffer = False  #: Its memory is an object's that the script can change.
         self.has_lent_its_dict = False  #: A sync has put its `__dict__` into a result.
-        self.is_column = False  #: It is an array inside a frame.
-        self.synced_views: tuple[weakref.ref[Any], ...] = ()  #: Results that lie in its columns.
+        # These five are for a root that has columns in it; see `objects.sharing.columns`.
+        self.refs: tuple[Any, ...] = ()  #: pandas' lists of the blocks that share them.
+        self.block: weakref.ref[Any] | None = None  #: One of those blocks.
+        self.is_pandas_own = False  #: pandas writes it, and any other writer is heard of.
+        self.is_written = False  #: The log has a write by pandas since it was last lent.
+        self.was_asked = False  #: A write has waited to learn whether a result shares it.
         self.base: Kept | None = None
         self.views: dict[object, Kept] | None = None
         self.key: object = None  #: Its own among the views of its base.
@@ -84,7 +88,7 @@ class Keeper:
     def lend(self, instance: object, time: float, checksum: int | None = None) -> Kept:
         """Keep an object, and sample it. `checksum` is of its contents as a call carries them."""
         kept = self.by_id.get(id(instance)) or self._add(instance)
-        kept.lent = time
+        kept.lent, kept.root.is_written = time, False
         self.sample(kept, time, checksum)
         return kept
 
@@ -104,13 +108,15 @@ class Keeper:
         is_trapped = type(view) in native.real_types
         views[number] = self._objects.peek(view, None, refer) if is_trapped else refer(view)
 
-    def _is_in_use(self, view: weakref.ref[Any]) -> bool:
-        kept = self.by_id.get(id(view()))
-        return any(map(self._is_named, _family(kept))) if kept else view() is not None
+    def root_of(self, instance: object) -> Kept | None:
+        while instance is not None and id(instance) not in self.by_id:
+            instance = _base_of(instance) if is_array(instance) else None
+        return (kept := self.by_id.get(id(instance))) and kept.root
 
-    def note_write(self, kept: Kept, time: float) -> None:
-        if kept.is_column and kept.root.synced_views:
-            self._log((IN_PLACE, time, [each.token for each in _family(kept.root)]))
+    def outlives(self, root: Kept, time: float) -> bool:
+        """Bury it unless the script still has some of its memory, and say which."""
+        self._bury_unnamed([root], time)
+        return root.instance is not None
 
     def view_numbered(self, number: int) -> Any:
         return reference() if (reference := self._numbered.get(number)) else None
@@ -154,11 +160,10 @@ class Keeper:
         if found is not kept.outline and found != kept.outline:
             if kept.outline is not None and not is_same(kept.outline, found, instance):
                 since = kept.sampled + (0 if is_trapped and kept.saw_write else TICK / 2)
-                self.note_write(kept, since)
+                if _may_be_a_column(kept) and not (is_trapped or kept.root.is_pandas_own):
+                    self._log((SEEN, since, kept.root.token, since))
                 self._log((CHANGE, since, kept.token))
             kept.outline, kept.encoded = found, None
-        if kept.is_column and (views := kept.root.synced_views):
-            kept.root.synced_views = tuple(filter(self._is_in_use, views))
         kept.encoded = encoded or kept.encoded
         kept.sampled, kept.saw_write = time, time == self.last_writer
 
@@ -271,6 +276,9 @@ class Keeper:
     def _remove(self, kept: Kept) -> None:
         del self.by_id[id(kept.instance)], self.by_token[kept.token]
         self.trapped.discard(kept)
+        if kept.base is None and (kept.refs or _may_be_a_column(kept)):
+            self._log((LET_GO, 0, kept.token))
+            kept.refs, kept.block = (), None
         if kept.base is not None and kept.base.views is not None:
             del kept.base.views[kept.key]
             kept.base.unnamed -= kept.base.base is None
@@ -334,6 +342,10 @@ class Keeper:
             rest = 0 if is_covered(region, pending) else _hashable(outline(region.window))
             return hash((rest, *((part.cell.version, len(part.cell.logs)) for part in pending)))
         return self._objects.peek(array, None, outline)
+
+
+def _may_be_a_column(kept: Kept) -> bool:
+    return "pandas" in sys.modules and is_array(kept.instance)
 
 
 def _hashable(found: object) -> object:

@@ -25,19 +25,12 @@ Fault = tuple[Cause, ...]  #: The calls behind a stale copy.
 view_numbers = itertools.count(1)  #: Those of the same memory are told apart by these.
 
 
-class Memory:
-    """What the originals that lie in one array have in common."""
-
-    #: A call whose output has some of it in a frame. pandas then keeps writes from every view.
-    framed: Fault = ()
-
-
 class Original:
     """One object, or array's memory, of the line-by-line run."""
 
     __slots__ = (
         *("cause", "home", "is_table", "neighbours", "scripts", "site", "views", "whole"),
-        *("anchor", "base", "memory"),
+        *("anchor", "base"),
     )
 
     def __init__(self, cause: Cause) -> None:
@@ -49,7 +42,6 @@ class Original:
         self.base: Form | None = None  #: An array that it lies in, and that a task has written.
         #: If it was the script's: a token or an original that stands for its base, and its view.
         self.anchor: tuple[Hashable, View] | None = None
-        self.memory = Memory()
         self.is_table = False  #: Its unknown views are values that look-ups have added.
         self.views: dict[View, Form] = {}
         self.neighbours: tuple[Original, ...] = ()  #: Other views of the script's that overlap it.

@@ -1,0 +1,139 @@
+"""The script's part of `objects.sharing.frames`: what becomes of the columns that have travelled.
+
+If a write would show in a raw array, and a result is sure to share that column, pandas is told to
+copy it first, as it does line by line. Where that is not sure, the raw array is watched, and a
+change to it is refused before anything more is printed.
+"""
+
+import os
+import weakref
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from tessel.cpython import native
+from tessel.objects.sharing.copies import COMPARE, HAND_OVER, IN_PLACE, SEEN, UNFRAME, Copies
+from tessel.objects.sharing.kept import Keeper, Kept
+from tessel.objects.sharing.raw_arrays import spare_references
+from tessel.values.members import blocks_of, frame_blocks, parts_of, values_of
+from tessel.values.outlines import is_same, outline
+
+
+class Columns:
+    def __init__(
+        self, keeper: Keeper, copies: Copies, lock: Any, now: Callable[[], float],
+        settle: Callable[[], None], on_watch: Callable[[], None],
+    ) -> None:  # fmt: skip
+        """`settle` waits for every call, brings the log up to date, and raises any fault."""
+        self._keeper, self._copies, self._log, self._lock = keeper, copies, copies.log.add, lock
+        self._now, self._settle, self._on_watch = now, settle, on_watch
+        self._process = os.getpid()
+        #: Raw arrays by id, each with its outline, its root's token, and the time of the outline.
+        self.watched: dict[int, tuple[Any, object, int, float]] = {}
+        self._bereft: set[Kept] = set()  # Roots that have lost a block.
+
+    def note(self, objects: Sequence[Any]) -> None:
+        """The columns among these objects have just been lent or synced."""
+        for block in frame_blocks(objects):
+            for root in self._roots(block.values):
+                if block.refs not in root.refs:
+                    root.refs = *filter(blocks_of, root.refs), block.refs
+                    self._follow(root, block)
+
+    def hand_over(self, ticket: int, objects: Sequence[Any]) -> None:
+        """A call writes versions, and these objects."""
+        self._look_at_bereft()
+        tokens, exposed, carried = [], [], set(map(id, objects))
+        for block in frame_blocks(objects):
+            for raw in self._raw_arrays(block.refs):
+                if id(raw) not in carried:
+                    exposed.append(token := self._keeper.lend(raw, ticket).root.token)
+                    self._watch(raw, token, float("inf"))
+            for root in self._roots(block.values):
+                tokens.append(root.token)
+                root.is_pandas_own = True
+        if exposed:
+            self._copies.has_shared = True  # Or else the log would pass over this.
+        if tokens:
+            self._log((HAND_OVER, ticket, tokens, exposed))
+
+    def check(self) -> None:
+        """Log the raw arrays that have changed. One that a task is writing has to wait."""
+        for key, (raw, before, token, since) in list(self.watched.items()):
+            is_due = type(raw) not in native.real_types and self.watched.pop(key, None)
+            if is_due and not is_same(before, outline(raw), raw):
+                self._log((SEEN, min(since, self._now()), token, since))
+
+    def before_write(self, refs: Any) -> bool:
+        roots = [root for block in blocks_of(refs) for root in self._roots(values_of(block))]
+        roots = [root for root in roots if refs in root.refs]  # pandas has untracked blocks too.
+        if not roots or os.getpid() != self._process:
+            return False
+        with self._lock:
+            raws = self._raw_arrays(refs)
+            # Only the first write waits, so that a loop of writes and calls stays parallel.
+            if raws and not roots[0].was_asked and self._is_shared(roots[0], refs):
+                return True
+            has_news = self._look_at_bereft()
+            for root in roots:
+                root.was_asked |= bool(raws)
+                root.is_pandas_own = not any(map(_can_be_written, raws))
+                if has_news or not root.is_written:
+                    self._log((IN_PLACE, self._now(), root.token))
+                root.is_written = True
+            for raw in raws:
+                self.before_raw_write(raw)
+        return False
+
+    def before_raw_write(self, column: Any) -> None:
+        for part in parts_of(column):
+            if id(part) not in self.watched and (root := self._keeper.root_of(part)):
+                self._on_watch()
+                self._look_at_bereft()
+                self._watch(part, root.token, now := self._now())
+                self._log((COMPARE, now, []))  # It marks the time, for what goes after it.
+
+    def hand_out(self, block: Any) -> None:
+        """In the script, every other holder of a block's array is known."""
+
+    def found_apart(self, first: Any, second: Any) -> None:
+        roots = [*self._roots(first), *self._roots(second)]
+        if len(roots) > 1 and any(root.refs for root in roots) and os.getpid() == self._process:
+            with self._lock:
+                self._log((COMPARE, self._now(), [root.token for root in roots]))
+                self._settle()
+
+    def _watch(self, raw: Any, token: int, since: float) -> None:
+        self._on_watch()
+        self.watched.setdefault(id(raw), (raw, outline(raw), token, since))
+
+    def _raw_arrays(self, refs: Any) -> list[Any]:
+        return [raw for raw, count in spare_references(refs) if count > (id(raw) in self.watched)]
+
+    def _roots(self, column: Any) -> list[Kept]:
+        return list(filter(None, map(self._keeper.root_of, parts_of(column))))
+
+    def _is_shared(self, root: Kept, refs: Any) -> bool:
+        self._look_at_bereft()
+        self._settle()
+        with self._copies.lock:
+            return root.refs == (refs,) and bool(self._copies.frames.sharers(-root.token))
+
+    def _follow(self, root: Kept, block: Any) -> None:
+        root.block = weakref.ref(block, lambda _: self._bereft.add(root))
+
+    def _look_at_bereft(self) -> bool:
+        """Log the roots that only raw arrays have now, and say whether there are any."""
+        has_any = False
+        while self._bereft:
+            root = self._bereft.pop()
+            if blocks := [block for refs in root.refs for block in blocks_of(refs)]:
+                self._follow(root, blocks[0])
+            elif self._keeper.outlives(root, now := self._now()):
+                self._log((UNFRAME, now, root.token))
+                has_any = True
+        return has_any
+
+
+def _can_be_written(raw: Any) -> bool:
+    """A write to one of pandas' own kinds of array is heard of."""
+    return bool(hasattr(raw, "flags") and raw.flags.writeable)
