@@ -155,7 +155,7 @@ def identities(group: list[Any]) -> tuple[dict[int, Any], dict[int, Any], list[A
         return numbered(encoder), {}, []
     objects = encoder.objects
     columns = column_arrays(objects)
-    loose = _arrays_of([each for each in objects if _is_extension[type(each)]], objects)
+    loose = _arrays_of([each for each in objects if is_extension[type(each)]], objects)
     if loose:
         indexes = [span for span, owner in encoder.sealed if hasattr(type(owner), "set_names")]
         enclosed = {*columns, *itertools.chain(*indexes)}
@@ -215,7 +215,7 @@ def values_of(block: Any) -> Any:
 
 def parts_of(column: Any) -> list[Any]:
     """Return what a write changes: its NumPy arrays, or else the column itself."""
-    if not _is_extension[type(column)] or hooks.is_pending(column):
+    if not is_extension[type(column)] or hooks.is_pending(column):
         return [column]
     parts = (getattr(column, name, None) for name in ("_ndarray", "_data", "_mask"))
     return [part for part in parts if isinstance(part, np.ndarray)] or [column]
@@ -233,7 +233,7 @@ def _is_frame(cls: type) -> bool:
 
 
 @ByClass
-def _is_extension(cls: type) -> bool:
+def is_extension(cls: type) -> bool:
     return "pandas" in map(library_of, cls.__mro__) and hasattr(cls, "_from_sequence")
 
 

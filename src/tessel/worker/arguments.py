@@ -17,7 +17,13 @@ from tessel.values.errors import TaskMisuse
 from tessel.values.joins import Spot
 from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
-from tessel.values.members import all_objects, column_arrays, decoded_identities, mutable_objects
+from tessel.values.members import (
+    all_objects,
+    column_arrays,
+    decoded_identities,
+    is_extension,
+    mutable_objects,
+)
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 from tessel.values.recorder import Handle
@@ -265,7 +271,8 @@ class Arguments(Decoder):
                 tagged = decoded_identities(group, objects)
                 found |= {(where, tag): item for tag, item in tagged.items()}
                 for tag, item in () if codec.is_bare(group) else enumerate(objects):
-                    if type(item) is np.ndarray and tag not in tagged:
+                    is_array = type(item) is np.ndarray or is_extension[type(item)]
+                    if is_array and tag not in tagged:
                         hidden[where, tag] = item
         every = BySpot({s: item for s, item in found.items() if type(item) is not Handle} | hidden)
         every.hidden = set(hidden)

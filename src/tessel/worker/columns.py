@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.objects.sharing.raw_arrays import spare_references
+from tessel.objects.sharing.raw_arrays import has_locked_view, is_locked, spare_references
 from tessel.values.members import parts_of
 from tessel.values.outlines import is_same, outline
 
@@ -22,8 +22,10 @@ class RawUses:
             self._before[block.refs] = {id(raw): n for raw, n in spare_references(block.refs)}
 
     def before_write(self, refs: Any) -> bool:
-        for raw, count in spare_references(refs) if refs in self._before else ():
-            if count > max(self._before[refs].get(id(raw), 0), 0):
+        before = self._before.get(refs)
+        for raw, count in spare_references(refs) if before or has_locked_view(refs) else ():
+            # The decoder holds arrays too, but none that pandas has made read-only.
+            if count > 0 and (is_locked(raw) or (before and count > before.get(id(raw), 0))):
                 self.before_raw_write(raw)
         return False
 

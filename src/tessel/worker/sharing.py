@@ -141,7 +141,7 @@ class Matching:
             return
         by_id = {id(source.instance): source for source in sources}
         tags = {id(column): tag for tag, column in columns.items()}
-        found, alone = [], {}
+        found, alone = [], dict[int, Any]()
         for block in blocks:
             own = [tags[id(part)] for part in parts_of(block.values) if id(part) in tags]
             parts = (part for each in blocks_of(block.refs) for part in parts_of(values_of(each)))

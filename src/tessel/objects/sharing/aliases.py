@@ -55,7 +55,13 @@ from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
 from tessel.values.errors import TaskMisuse
-from tessel.values.members import WITHOUT_IDENTITY, column_arrays, decoded_identities, frame_blocks, numbered
+from tessel.values.members import (
+    WITHOUT_IDENTITY,
+    column_arrays,
+    decoded_identities,
+    frame_blocks,
+    numbered,
+)
 from tessel.values.outlines import Allowance
 from tessel.values.report import Review
 
@@ -112,8 +118,9 @@ class Aliases:
         self._log, self._newest = self._copies.log.add, self._copies.log.newest
         self._keeper = Keeper(objects, self._log)
         self._columns = Columns(
-            self._keeper, self._copies, objects.lock, self._now, self._settle, self._before_watch
-        )
+            self._keeper, self._copies, objects, self._now, self._settle, self._refuse,
+            self._before_watch,
+        )  # fmt: skip
         raw_arrays.listen(self._columns)
         self.defaults = Defaults(link, sites, lock, self.filling)
         self._suspects, self._for_sweeps = Suspects(), Allowance(_SHARE_FOR_FEW)
@@ -325,7 +332,7 @@ class Aliases:
         """Add a synced version's columns to `tokens`. Return those of the roots of any views."""
         for tag, array in column_arrays(objects).items():
             tokens[tag] = self._keeper.lend(array, now).token
-        self._columns.note(objects)
+        self._columns.note(objects, is_synced=True)
         views = ((tag, self._keeper.by_token[token]) for tag, token in tokens.items())
         return {tag: kept.root.token for tag, kept in views if kept.base is not None}
 
@@ -345,10 +352,14 @@ class Aliases:
         return self._keeper.updating([kept[key] for key in kept.keys() & containers], self._now())
 
     def before_print(self) -> None:
-        if self._columns.watched:
+        if self._columns.watched or self._columns.open:
+            self._columns.sample_open()
             self._columns.check()
-            self._advance()
-            self._raise_fault()
+            self._refuse()
+
+    def _refuse(self) -> None:
+        self._advance()
+        self._raise_fault()
 
     def _before_watch(self) -> None:
         self._link.tell_dropped()
@@ -359,6 +370,7 @@ class Aliases:
         self._raise_fault()
 
     def after_sync(self) -> None:
+        self._columns.sample_open()
         self._columns.check()
         if self.mortal_ticket and not self._sites.mapping:
             self._let_mortals_go()
@@ -366,8 +378,7 @@ class Aliases:
             gaps.raise_for_reads()
             self._output.watch_prints()
         if self._copies.has_shared:
-            self._advance()
-            self._raise_fault()
+            self._refuse()
         if self._doubled:
             self._refuse_doubled()
 
@@ -462,7 +473,9 @@ class Aliases:
             self._catch_up(self._link.next_ticket - 1)
             with self._copies.lock:
                 rivalled = set(filter(self._copies.has_rivals, self._copies.in_script))
-            self._keeper.sweep(self._now(), lambda kept: kept.token in rivalled or self._is_framed(kept))
+            self._keeper.sweep(
+                self._now(), lambda kept: kept.token in rivalled or self._is_framed(kept)
+            )
             self.sweep()
 
     def _note_dropped(self, versions: list[int]) -> None:

@@ -5,39 +5,48 @@ copy it first, as it does line by line. Where that is not sure, the raw array is
 change to it is refused before anything more is printed.
 """
 
+import gc
 import os
 import weakref
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from tessel.cpython import native
+from tessel.objects.renaming import pointers
+from tessel.objects.renaming.memory import is_array
+from tessel.objects.renaming.objects import Objects
 from tessel.objects.sharing.copies import COMPARE, HAND_OVER, IN_PLACE, SEEN, UNFRAME, Copies
 from tessel.objects.sharing.kept import Keeper, Kept
-from tessel.objects.sharing.raw_arrays import spare_references
+from tessel.objects.sharing.raw_arrays import is_locked, spare_references, was_handed_out
 from tessel.values.members import blocks_of, frame_blocks, parts_of, values_of
 from tessel.values.outlines import is_same, outline
 
 
 class Columns:
     def __init__(
-        self, keeper: Keeper, copies: Copies, lock: Any, now: Callable[[], float],
-        settle: Callable[[], None], on_watch: Callable[[], None],
+        self, keeper: Keeper, copies: Copies, objects: Objects, now: Callable[[], float],
+        settle: Callable[[], None], refuse: Callable[[], None], on_watch: Callable[[], None],
     ) -> None:  # fmt: skip
-        """`settle` waits for every call, brings the log up to date, and raises any fault."""
-        self._keeper, self._copies, self._log, self._lock = keeper, copies, copies.log.add, lock
-        self._now, self._settle, self._on_watch = now, settle, on_watch
+        """`refuse` raises any fault that is known by now. `settle` first waits for every call."""
+        self._keeper, self._copies, self._log = keeper, copies, copies.log.add
+        self._lock, self._references_to = objects.lock, objects.references_to
+        self._now, self._settle, self._refuse, self._on_watch = now, settle, refuse, on_watch
         self._process = os.getpid()
         #: Raw arrays by id, each with its outline, its root's token, and the time of the outline.
         self.watched: dict[int, tuple[Any, object, int, float]] = {}
+        self._new: set[int] = set()  # The tokens of roots whose holders are yet to be counted.
+        self.open: set[Kept] = set()  #: Roots that the script can write unheard.
         self._bereft: set[Kept] = set()  # Roots that have lost a block.
 
-    def note(self, objects: Sequence[Any]) -> None:
+    def note(self, objects: Sequence[Any], *, is_synced: bool = False) -> None:
         """The columns among these objects have just been lent or synced."""
         for block in frame_blocks(objects):
             for root in self._roots(block.values):
                 if block.refs not in root.refs:
                     root.refs = *filter(blocks_of, root.refs), block.refs
                     self._follow(root, block)
+                    if not is_synced:
+                        self._new.add(root.token)
 
     def hand_over(self, ticket: int, objects: Sequence[Any]) -> None:
         """A call writes versions, and these objects."""
@@ -56,10 +65,17 @@ class Columns:
         if tokens:
             self._log((HAND_OVER, ticket, tokens, exposed))
 
+    def sample_open(self) -> None:
+        """Look for writes to the arrays on which frames were made with `copy=False`."""
+        self._look_at_new()
+        self.open = {root for root in self.open if root.instance is not None}
+        for root in self.open:
+            self._keeper.sample_with_views(root, self._now())
+
     def check(self) -> None:
         """Log the raw arrays that have changed. One that a task is writing has to wait."""
         for key, (raw, before, token, since) in list(self.watched.items()):
-            is_due = type(raw) not in native.real_types and self.watched.pop(key, None)
+            is_due = type(raw) not in native.real_types and self.watched.pop(key, None) is not None
             if is_due and not is_same(before, outline(raw), raw):
                 self._log((SEEN, min(since, self._now()), token, since))
 
@@ -69,19 +85,22 @@ class Columns:
         if not roots or os.getpid() != self._process:
             return False
         with self._lock:
+            self._look_at_new()
             raws = self._raw_arrays(refs)
             # Only the first write waits, so that a loop of writes and calls stays parallel.
             if raws and not roots[0].was_asked and self._is_shared(roots[0], refs):
                 return True
-            has_news = self._look_at_bereft()
+            has_news = self._look_at_bereft() or not roots[0].is_written
             for root in roots:
                 root.was_asked |= bool(raws)
                 root.is_pandas_own = not any(map(_can_be_written, raws))
-                if has_news or not root.is_written:
+                if has_news:
                     self._log((IN_PLACE, self._now(), root.token))
                 root.is_written = True
             for raw in raws:
                 self.before_raw_write(raw)
+            if has_news:
+                self._refuse()
         return False
 
     def before_raw_write(self, column: Any) -> None:
@@ -107,7 +126,31 @@ class Columns:
         self.watched.setdefault(id(raw), (raw, outline(raw), token, since))
 
     def _raw_arrays(self, refs: Any) -> list[Any]:
-        return [raw for raw, count in spare_references(refs) if count > (id(raw) in self.watched)]
+        """Tessel's own garbage can hold a writable array, so a count alone is not enough."""
+        return [
+            raw
+            for raw in self._held_outside(refs)
+            if is_locked(raw) or was_handed_out(raw) or self._keeper.root_of(raw) in self.open
+        ]
+
+    def _held_outside(self, refs: Any) -> list[Any]:
+        return [
+            raw
+            for raw, count in spare_references(refs)
+            if count > (id(raw) in self.watched) + self._references_to(id(raw))
+        ]
+
+    def _look_at_new(self) -> None:
+        while self._new:
+            if (root := self._keeper.by_token.get(self._new.pop())) and self._seems_open(root):
+                pointers.let_go()
+                gc.collect()
+                if self._seems_open(root):
+                    self.open.add(root)
+                    self._on_watch()
+
+    def _seems_open(self, root: Kept) -> bool:
+        return any(_can_be_written(raw) for refs in root.refs for raw in self._held_outside(refs))
 
     def _roots(self, column: Any) -> list[Kept]:
         return list(filter(None, map(self._keeper.root_of, parts_of(column))))
@@ -136,4 +179,4 @@ class Columns:
 
 def _can_be_written(raw: Any) -> bool:
     """A write to one of pandas' own kinds of array is heard of."""
-    return bool(hasattr(raw, "flags") and raw.flags.writeable)
+    return is_array(raw) and native.is_writeable(raw)

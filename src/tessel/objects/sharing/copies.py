@@ -331,7 +331,9 @@ class Copies:
                 for _, form in _current(place) if tag in tokens else ():
                     form.name_heir(tokens[tag])
 
-    def _sync(self, time: float, version: int, tokens: Tokens, healed: list[int], roots: Tokens) -> None:
+    def _sync(
+        self, time: float, version: int, tokens: Tokens, healed: list[int], roots: Tokens
+    ) -> None:
         """`healed` has the tags for which the script's own objects stood in."""
         self._synced.pop(version, None)
         if version in self.frames.of:

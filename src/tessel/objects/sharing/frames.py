@@ -19,6 +19,7 @@ class Column:
         self.cause = cause
         self.members: dict[int, bool] = {}  #: Says whether each has it in a frame.
         self.is_untouched = True  #: No member can have parted from it by a write.
+        self.is_shared = False  #: Until a second frame has it, views of it are ordinary copies.
         self.left = 0.0  #: When a member last went.
 
 
@@ -37,10 +38,12 @@ class Frames:
         member, tag = source[0], source[1] if source[0] > 0 else _ANY
         if own := self.of.get(member, {}).get(tag):
             own -= {column for column in own if column.members.keys() <= {member}}
-        if kinds[1] and not self._at(member, tag):
+        if not self._at(member, tag):
             self._enter(member, tag, Column(cause), kinds[0])
         for column in self._at(member, tag):
             column.is_untouched &= kinds[0] or not kinds[1]
+            if kinds[1] and not column.is_shared:
+                column.is_shared, column.cause = True, cause
             self._enter(*target, column, all(kinds))
 
     def carry(self, old: list[int], new: Iterable[int], exposed: list[int]) -> None:
@@ -79,7 +82,7 @@ class Frames:
     def write(self, members: list[int]) -> Fault:
         """pandas may write these in place, which a raw array of another copy would miss."""
         for column in (columns := self._columns(members)):
-            column.is_untouched = False
+            column.is_untouched &= not column.is_shared
         return _blame(
             column
             for column in columns
@@ -125,4 +128,4 @@ class Frames:
 
 
 def _blame(columns: Iterable[Column]) -> Fault:
-    return tuple(sorted(column.cause for column in columns)[:1])
+    return tuple(sorted(column.cause for column in columns if column.is_shared)[:1])

@@ -113,6 +113,11 @@ class Keeper:
             instance = _base_of(instance) if is_array(instance) else None
         return (kept := self.by_id.get(id(instance))) and kept.root
 
+    def sample_with_views(self, root: Kept, time: float) -> None:
+        for kept in _family(root):
+            if kept.outline is not None:
+                self.sample(kept, time)
+
     def outlives(self, root: Kept, time: float) -> bool:
         """Bury it unless the script still has some of its memory, and say which."""
         self._bury_unnamed([root], time)

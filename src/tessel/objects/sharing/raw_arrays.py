@@ -6,6 +6,7 @@ column from one that has a copy; see `objects.sharing.frames`.
 
 import functools
 import sys
+import weakref
 from collections import Counter
 from collections.abc import Callable
 from types import FrameType
@@ -17,6 +18,7 @@ from tessel.cpython import native
 from tessel.objects.renaming.census import census, owner_of
 from tessel.values import after_import, hooks
 from tessel.values.members import blocks_of, parts_of, values_of
+from tessel.values.modules import is_user_file
 
 
 class Listener(Protocol):
@@ -34,12 +36,39 @@ class Listener(Protocol):
 
 
 listener: Listener | None = None
+_handed_out = weakref.WeakValueDictionary[int, Any]()  # By id.
 
 
-def listen(new: Listener | None) -> None:
+def begin() -> None:
+    after_import.once("pandas", _wrap)
+
+
+def listen(new: Listener) -> None:
     global listener
     listener = new
-    after_import.once("pandas", _wrap)
+    begin()
+
+
+def was_handed_out(raw: Any) -> bool:
+    """Say whether pandas has given other code this, or its memory, in a writable form."""
+    return id(owner_of(raw) if isinstance(raw, np.ndarray) else raw) in _handed_out
+
+
+def _note_handed_out(raw: Any) -> None:
+    if type(key := owner_of(raw) if isinstance(raw, np.ndarray) else raw).__weakrefoffset__:
+        _handed_out[id(key)] = key
+    else:  # Such as a `bytearray`.
+        _handed_out[id(key)] = raw.base if isinstance(raw.base, np.ndarray) else raw
+
+
+def is_locked(raw: Any) -> bool:
+    return isinstance(raw, np.ndarray) and not native.is_writeable(raw)
+
+
+def has_locked_view(refs: Any) -> bool:
+    parts = (part for block in blocks_of(refs) for part in parts_of(values_of(block)))
+    owners = (owner_of(part) for part in parts if type(part) is np.ndarray)
+    return any(is_locked(view) for owner in owners for view in census().peek_views(owner))
 
 
 def spare_references(refs: Any) -> list[tuple[Any, int]]:
@@ -54,26 +83,40 @@ def spare_references(refs: Any) -> list[tuple[Any, int]]:
 
 
 def _with_known_holders(refs: Any) -> tuple[list[Any], Counter[int]]:
-    held = [*map(values_of, blocks_of(refs))]
-    for column in {id(each): each for each in held}.values():
-        held += (part for part in parts_of(column) if part is not column)
-    found, known = {id(each): each for each in held}, Counter(map(id, held))
-    for owner in [owner_of(each) for each in held if type(each) is np.ndarray]:
-        views = owner, *census().peek_views(owner)
-        found |= {id(view): view for view in views if issubclass(type(view), np.ndarray)}
-    known.update(id(each.base) for each in found.values() if isinstance(each, np.ndarray))
-    frame: FrameType | None = sys._getframe()
+    local = _pandas_locals()
+    blocks = [*blocks_of(refs), *(each for each in local if hasattr(type(each), "mgr_locs"))]
+    for each in local:  # A write makes blocks that `refs` does not list.
+        blocks += each.blocks if hasattr(type(each), "blknos") else ()
+    held = [values_of(block) for block in {id(block): block for block in blocks}.values()]
+    found = {id(each): each for each in map(values_of, blocks_of(refs))}
+    for column in {id(each): each for each in held + local}.values():
+        held += [part for part in parts_of(column) if part is not column]
+    for part in [part for column in found.values() for part in parts_of(column)]:
+        if type(part) is np.ndarray:
+            views = (owner := owner_of(part)), *census().peek_views(owner)
+            found |= {id(view): view for view in views if issubclass(type(view), np.ndarray)}
+    bases = [each.base for each in found.values() if issubclass(type(each), np.ndarray)]
+    return [*found.values()], Counter(map(id, held + local + bases))
+
+
+def _pandas_locals() -> list[Any]:
+    found: list[Any] = []
+    frame: FrameType | None = sys._getframe(1)
     while frame and (package := _package(frame)) in ("tessel", "pandas"):
         if package == "pandas":
-            known.update(map(id, (names := frame.f_locals).values()))
+            found += (names := frame.f_locals).values()
             if type(names) is dict and names is not frame.f_globals:  # Before 3.13, a snapshot.
                 names.clear()
         frame = frame.f_back
-    return [*found.values()], known
+    return found
 
 
 def _package(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
+def _is_users(frame: FrameType) -> bool:
+    return is_user_file(frame.f_code.co_filename)
 
 
 def _wrap(pandas: Any) -> None:
@@ -107,21 +150,32 @@ def _asking(usual: Any) -> Any:
 def _unlocking(usual: Any) -> Any:
     def setflags(array: Any, /, write: Any = None, align: Any = None, uic: Any = None) -> None:
         usual(array, write, align, uic)
-        if write and listener and _package(sys._getframe(1)) not in ("tessel", "pandas", "numpy"):
-            listener.before_raw_write(array)
+        if write and _package(sys._getframe(1)) not in ("tessel", "pandas", "numpy"):
+            _note_handed_out(array)
+            if listener:
+                listener.before_raw_write(array)
 
     return setflags
 
 
 def _handing_out(usual: Any) -> Any:
     def values(manager: Any) -> Any:
-        if listener and _package(sys._getframe(2)) not in ("tessel", "pandas"):
-            listener.hand_out(manager._block)
-            if usual.__name__ == "array_values":  # The NumPy array inside it is writable.
-                listener.before_raw_write(manager._block.values)
+        if _package(sys._getframe(2)) not in ("tessel", "pandas"):
+            _hand_out(manager._block, is_open=usual.__name__ == "array_values")
         return usual(manager)
 
     return values
+
+
+def _hand_out(block: Any, *, is_open: bool) -> None:
+    """With `is_open`, even the NumPy array inside is writable."""
+    if is_open or type(block.values) is not np.ndarray:
+        if listener:
+            listener.hand_out(block)
+        for raw in block.values, *parts_of(block.values):
+            _note_handed_out(raw)
+    if is_open and listener:
+        listener.before_raw_write(block.values)
 
 
 def _setting(usual: Any) -> Any:
@@ -140,7 +194,7 @@ def _comparing(usual: Any) -> Any:
     @functools.wraps(usual)
     def shares(first: Any, second: Any, /, *args: Any, **kwargs: Any) -> Any:
         answer = usual(first, second, *args, **kwargs)
-        if not answer and listener and "__tessel__" in sys._getframe(1).f_globals:
+        if not answer and listener and _is_users(sys._getframe(1)):
             listener.found_apart(np.asarray(first), np.asarray(second))
         return answer
 

@@ -171,8 +171,10 @@ def _compile_for_runpy(data: bytes, file: str, mode: str) -> CodeType:
 
 def _begin_census(_: object) -> None:
     from tessel.objects.renaming.census import census
+    from tessel.objects.sharing import raw_arrays
 
     census()
+    raw_arrays.begin()
 
 
 def _gate_loader(loader: Any, spec: importlib.machinery.ModuleSpec) -> types.ModuleType | None:
