@@ -32,6 +32,27 @@ sync(sizes[:12])
 open(f"{{notes}}/synced", "w").close()
 print(sizes, gather(models))
 """
+FRAMES = """
+import os, sys, time, pandas
+from tessel import sync, task, untracked
+notes = untracked(sys.argv[1])
+@task
+def extend(frame, member):
+    with open(f"{{notes}}/runs", "a") as file:
+        print(member, os.getpid(), file=file)
+    while member == 12 and not os.path.exists(f"{{notes}}/go"):
+        time.sleep(0.01)
+    return frame.assign(c=member)
+frame = pandas.DataFrame(dict(a=[1.0, 2.0], b=[3.0, 4.0], n=[5, 6]))
+b, n, results = frame["b"].values, frame["n"].values, []
+for member in range(15):
+    results.append(extend(frame, member))
+    frame.loc[0, "a"] = member
+sync(results[:12])
+open(f"{{notes}}/synced", "w").close()
+frame.loc[0, "n"] = 9
+print(b, n, sync(results))
+"""
 MIXED = "params if member % 3 else [[1.5], [2.5]]"
 
 
@@ -75,6 +96,14 @@ def test_a_resume_keeps_calls_that_had_to_run_again(cluster, tmp_path):
 
 def test_calls_that_lose_their_node_are_joined_alike(tmp_path):
     study = Study(tmp_path, MIXED, ENSEMBLE)
+    with running_cluster(tmp_path / "cluster", nodes=3) as cluster, study.start(cluster) as running:
+        study.hold(running)
+        study.kill_node(cluster)
+        study.finish(running)
+
+
+def test_writes_pass_a_running_call_and_miss_an_array_though_a_node_is_lost(tmp_path):
+    study = Study(tmp_path, "", FRAMES)
     with running_cluster(tmp_path / "cluster", nodes=3) as cluster, study.start(cluster) as running:
         study.hold(running)
         study.kill_node(cluster)

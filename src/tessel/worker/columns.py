@@ -22,6 +22,8 @@ class RawUses:
             self._before[block.refs] = {id(raw): n for raw, n in spare_references(block.refs)}
 
     def before_write(self, refs: Any) -> bool:
+        if not self.may_write:
+            return False
         before = self._before.get(refs)
         for raw, count in spare_references(refs) if before or has_locked_view(refs) else ():
             # The decoder holds arrays too, but none that pandas has made read-only.

@@ -37,6 +37,7 @@ class Listener(Protocol):
 
 listener: Listener | None = None
 _handed_out = weakref.WeakValueDictionary[int, Any]()  # By id.
+_has_locked = False  # Whether pandas has made any array read-only.
 
 
 def begin() -> None:
@@ -66,6 +67,8 @@ def is_locked(raw: Any) -> bool:
 
 
 def has_locked_view(refs: Any) -> bool:
+    if not _has_locked:  # A worker need not begin a census.
+        return False
     parts = (part for block in blocks_of(refs) for part in parts_of(values_of(block)))
     owners = (owner_of(part) for part in parts if type(part) is np.ndarray)
     return any(is_locked(view) for owner in owners for view in census().peek_views(owner))
@@ -149,8 +152,10 @@ def _asking(usual: Any) -> Any:
 
 def _unlocking(usual: Any) -> Any:
     def setflags(array: Any, /, write: Any = None, align: Any = None, uic: Any = None) -> None:
+        global _has_locked
         usual(array, write, align, uic)
-        if write and _package(sys._getframe(1)) not in ("tessel", "pandas", "numpy"):
+        _has_locked |= (package := _package(sys._getframe(1))) == "pandas"
+        if write and package not in ("tessel", "pandas", "numpy"):
             _note_handed_out(array)
             if listener:
                 listener.before_raw_write(array)
