@@ -27,6 +27,7 @@ Seconds with a frame of 8 MB on two slots, before and after in turn, on a very b
 | 100 means of a column | 3.29, 2.38, 4.20 | 3.73, 3.14, 3.57 |
 | 30 of `mean(assign(frame))` | 1.80, 2.14, 4.03 | 2.72, 1.82, 3.65 |
 
-## Not solved
+## Not solved then
 
 pandas' own count of the frames that share a block is not joined, by a sync or in a worker. Arrow columns hold no NumPy array, and are not followed.
+[Shared columns](shared-columns.md) takes up both, and replaces the report of a frame's share.

@@ -22,6 +22,7 @@ View = Window | tuple[()] | None
 #: 0 if the call did.
 Run = tuple[int, int, int, int, int, Any]
 #: A column's memory: where it is and its tag, the same in an output, and which is in a frame.
+#: If it says that neither is, both are in the very same frame.
 Link = tuple[int, int, int, int, bool, bool]
 #: The `parameter` of a review whose shares are values of a table, and not views of it.
 OF_A_TABLE = "a defaultdict"

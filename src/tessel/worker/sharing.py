@@ -30,6 +30,7 @@ from tessel.values.members import (
     column_arrays,
     count_inside,
     decoded_identities,
+    frame_blocks,
     identities,
     mutable_objects,
     parts_of,
@@ -142,14 +143,16 @@ class Matching:
         by_id = {id(source.instance): source for source in sources}
         tags = {id(column): tag for tag, column in columns.items()}
         found, alone = [], dict[int, Any]()
+        given = set(map(id, frame_blocks([source.instance for source in sources])))
         for block in blocks:
             own = [tags[id(part)] for part in parts_of(block.values) if id(part) in tags]
             parts = (part for each in blocks_of(block.refs) for part in parts_of(values_of(each)))
-            if not block.refs.has_reference():
+            is_new = id(block) not in given
+            if is_new and not block.refs.has_reference():
                 alone |= {tag: columns[tag] for tag in own}
                 continue
             for source in filter(None, map(by_id.get, dict.fromkeys(map(id, parts)))):
-                found += [(source, tag, True, True) for tag in own]
+                found += [(source, tag, is_new, is_new) for tag in own]
         for source, tag, _ in _meetings(sources if alone else [], alone, all_overlaps=True):
             found.append((source, tag, False, True))
         framed = column_arrays([source.instance for source in sources])

@@ -42,8 +42,9 @@ from tessel.objects.sharing.copies import (
     Tokens,
 )
 from tessel.objects.sharing.defaults import Defaults
+from tessel.objects.sharing.frames import Roots
 from tessel.objects.sharing.healing import Healing, are_one
-from tessel.objects.sharing.kept import TICK, Keeper, Kept
+from tessel.objects.sharing.kept import TICK, Keeper, Kept, may_be_a_column
 from tessel.objects.sharing.originals import Cause, Fault
 from tessel.objects.sharing.suspects import NO_GROUPS, Groups, Suspects
 from tessel.protocol.script import Report
@@ -328,13 +329,17 @@ class Aliases:
         self._log((SYNC, now, version, tokens, healed, roots))
         return group
 
-    def _lend_columns(self, objects: list[Any], tokens: Tokens, now: float) -> Tokens:
-        """Add a synced version's columns to `tokens`. Return those of the roots of any views."""
-        for tag, array in column_arrays(objects).items():
+    def _lend_columns(self, objects: list[Any], tokens: Tokens, now: float) -> Roots:
+        """Add a synced version's columns to `tokens`. Return the roots of its arrays."""
+        for tag, array in (columns := column_arrays(objects)).items():
             tokens[tag] = self._keeper.lend(array, now).token
         self._columns.note(objects, is_synced=True)
-        views = ((tag, self._keeper.by_token[token]) for tag, token in tokens.items())
-        return {tag: kept.root.token for tag, kept in views if kept.base is not None}
+        found = ((tag, self._keeper.by_token[token]) for tag, token in tokens.items())
+        return {
+            tag: (kept.root.token, tag in columns)
+            for tag, kept in (found if "pandas" in sys.modules else ())
+            if may_be_a_column(kept)
+        }
 
     @contextlib.contextmanager
     def releasing(self) -> Iterator[None]:

@@ -22,7 +22,7 @@ from collections.abc import Container, Hashable, Iterable, Iterator
 from typing import Any
 
 from tessel.objects.sharing.arenas import Arena
-from tessel.objects.sharing.frames import Frames
+from tessel.objects.sharing.frames import Frames, Roots
 from tessel.objects.sharing.originals import Cause, Copy, Fault, Form, Holder, Original, Place
 from tessel.objects.sharing.twins import Given, Twins
 from tessel.values import arrays
@@ -332,12 +332,12 @@ class Copies:
                     form.name_heir(tokens[tag])
 
     def _sync(
-        self, time: float, version: int, tokens: Tokens, healed: list[int], roots: Tokens
+        self, time: float, version: int, tokens: Tokens, healed: list[int], roots: Roots
     ) -> None:
         """`healed` has the tags for which the script's own objects stood in."""
         self._synced.pop(version, None)
         if version in self.frames.of:
-            self.frames.sync(version, tokens | roots)
+            self.frames.sync(version, roots)
         places = self._places(version)
         for tag in places.keys() - healed:
             for copy, form in places[tag]:

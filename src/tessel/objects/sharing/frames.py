@@ -9,6 +9,8 @@ from collections.abc import Iterable
 
 from tessel.objects.sharing.originals import Cause, Fault
 
+#: By an array's tag: the token of its root, and whether it is in a frame.
+Roots = dict[int, tuple[int, bool]]
 _ANY = None  # Stands for every tag: of a root, or of a version that a task has written.
 
 
@@ -34,17 +36,17 @@ class Frames:
     def link(
         self, source: tuple[int, int], target: tuple[int, int], kinds: list[bool], cause: Cause
     ) -> None:
-        """Each is a member and a tag. `kinds` says whether each has the memory in a frame."""
+        """Each is a member and a tag. `kinds` are the end of a `values.report.Link`."""
         member, tag = source[0], source[1] if source[0] > 0 else _ANY
         if own := self.of.get(member, {}).get(tag):
             own -= {column for column in own if column.members.keys() <= {member}}
         if not self._at(member, tag):
-            self._enter(member, tag, Column(cause), kinds[0])
+            self._enter(member, tag, Column(cause), kinds[0] or not kinds[1])
         for column in self._at(member, tag):
-            column.is_untouched &= kinds[0] or not kinds[1]
+            column.is_untouched &= kinds[0]
             if kinds[1] and not column.is_shared:
                 column.is_shared, column.cause = True, cause
-            self._enter(*target, column, all(kinds))
+            self._enter(*target, column, kinds[0] == kinds[1])
 
     def carry(self, old: list[int], new: Iterable[int], exposed: list[int]) -> None:
         """A call writes these members, and makes those versions of them."""
@@ -61,11 +63,12 @@ class Frames:
         for member in old:
             self._leave(member)
 
-    def sync(self, version: int, roots: dict[int, int]) -> None:
-        """`roots` has tokens by tag."""
-        for tag, token in roots.items():
+    def sync(self, version: int, roots: Roots) -> None:
+        for tag, (token, is_column) in roots.items():
             for column in self._at(version, tag):
-                self._enter(-token, _ANY, column, column.members.get(version, True))
+                is_frame = column.members.get(version, True)
+                if is_column or tag in self.of[version] or not is_frame:
+                    self._enter(-token, _ANY, column, is_column and is_frame)
         self._leave(version)
 
     def drop(self, members: Iterable[int]) -> None:

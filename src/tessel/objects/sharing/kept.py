@@ -25,6 +25,7 @@ from tessel.objects.renaming.objects import Objects
 from tessel.objects.sharing.copies import ADJOIN, CHANGE, GONE, LET_GO, MERGE, SEEN
 from tessel.objects.sharing.originals import view_numbers
 from tessel.values._digest import Sample, digest, doubtful
+from tessel.values.members import is_extension
 from tessel.values.outlines import array_outline, is_same, is_small, outline, take_digest
 from tessel.values.report import Window
 from tessel.values.windows import Extent
@@ -165,7 +166,8 @@ class Keeper:
         if found is not kept.outline and found != kept.outline:
             if kept.outline is not None and not is_same(kept.outline, found, instance):
                 since = kept.sampled + (0 if is_trapped and kept.saw_write else TICK / 2)
-                if _may_be_a_column(kept) and not (is_trapped or kept.root.is_pandas_own):
+                is_unheard = is_array(instance) and not (is_trapped or kept.root.is_pandas_own)
+                if is_unheard and may_be_a_column(kept):
                     self._log((SEEN, since, kept.root.token, since))
                 self._log((CHANGE, since, kept.token))
             kept.outline, kept.encoded = found, None
@@ -281,7 +283,7 @@ class Keeper:
     def _remove(self, kept: Kept) -> None:
         del self.by_id[id(kept.instance)], self.by_token[kept.token]
         self.trapped.discard(kept)
-        if kept.base is None and (kept.refs or _may_be_a_column(kept)):
+        if kept.base is None and may_be_a_column(kept):
             self._log((LET_GO, 0, kept.token))
             kept.refs, kept.block = (), None
         if kept.base is not None and kept.base.views is not None:
@@ -349,8 +351,9 @@ class Keeper:
         return self._objects.peek(array, None, outline)
 
 
-def _may_be_a_column(kept: Kept) -> bool:
-    return "pandas" in sys.modules and is_array(kept.instance)
+def may_be_a_column(kept: Kept) -> bool:
+    item = kept.instance
+    return "pandas" in sys.modules and (is_array(item) or is_extension[native.real_type(item)])
 
 
 def _hashable(found: object) -> object:
