@@ -53,6 +53,9 @@ state_changed: Callable[[], None] = lambda: None  # noqa: E731
 #: Says whether a compiled library in the script owns an array's memory, or keeps an address in it.
 is_within_reach: Callable[[Any], bool] = lambda array: False  # noqa: E731
 
+#: Told of two arrays that the user's `is` is about to tell apart.
+found_apart: Callable[[Any, Any], None] = lambda first, second: None  # noqa: E731
+
 #: Returns what to assign to, in place of one of f2py's objects.
 assigning: Callable[[Any], Any] = lambda owner: owner  # noqa: E731
 

@@ -132,7 +132,15 @@ def _is_merged(value: Any) -> bool:
     return bool(batches and batches[-1][1][-1] is value and value in merged)
 
 
+def _is_array(cls: type) -> bool:
+    return cls.__name__ == "ndarray" or hasattr(cls, "_from_sequence")
+
+
 def _check_pair(first: Any, second: Any) -> None:
+    if not _is_copied[type(first)]:
+        if first is not second:
+            hooks.found_apart(first, second)
+        return
     if _is_merged(first) if first is second else _are_alike(first, second) and _may_be_copy(first):
         raise refusal(
             f"this line tests the identity of equal values of type {type(first).__name__}, and such"
@@ -149,6 +157,7 @@ def _check_id(value: Any) -> None:
         identified[key] = value
 
 
+_is_checked = ByClass(lambda cls: _has_copies(cls) or _is_array(cls))
 _identity.install(
-    _is_copied, _UsersFiles(), _check_pair, _check_id, id, operator.is_, operator.is_not
+    _is_checked, _UsersFiles(), _check_pair, _check_id, id, operator.is_, operator.is_not
 )

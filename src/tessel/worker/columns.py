@@ -2,8 +2,6 @@
 
 from typing import Any
 
-import numpy as np
-
 from tessel.objects.sharing.raw_arrays import has_locked_view, is_locked, spare_references
 from tessel.values.members import parts_of
 from tessel.values.outlines import is_same, outline
@@ -36,7 +34,7 @@ class RawUses:
             if id(part) not in self._watched:
                 self._watched[id(part)] = part, outline(part)
 
-    def found_apart(self, first: np.ndarray, second: np.ndarray) -> None:
+    def found_apart(self, first: Any, second: Any) -> None:
         self.has_compared = True
 
     def take(self) -> tuple[bool, bool]:

@@ -1,6 +1,6 @@
 #: Proven limits
 #: A frame or series in a result has a copy of a column that it shares with an argument, so their addresses differ as
-#: numbers. `--check` finds that. Compare values.
+#: numbers, as from `ctypes` or `id`. `--check` finds that. Compare values.
 #: Shows: another stdout: exit status 0
 """It takes the addresses of a column and of a result. With any argument, it only reads there."""
 

@@ -595,7 +595,8 @@ class Aliases:
             return
         if self._copies.was_compared:
             trouble = (
-                "NumPy was asked whether they share memory. Line by line they may, but here they"
+                "your code asks whether they are one, or share memory."
+                " Line by line they may, but here they"
                 " are copies. Have the task return or store a copy (`x.copy()`)"
             )
         elif self._copies.fault or not confusion:

@@ -32,7 +32,7 @@ class Listener(Protocol):
         """Other code is about to get a block's array."""
 
     def found_apart(self, first: Any, second: Any) -> None:
-        """NumPy is about to tell the user's code that these share no memory."""
+        """The user's code is about to be told that these are two, or share no memory."""
 
 
 listener: Listener | None = None
@@ -41,12 +41,13 @@ _has_locked = False  # Whether pandas has made any array read-only.
 
 
 def begin() -> None:
-    after_import.once("pandas", _wrap)
+    # pandas may be importing NumPy just now. This is one of its last modules.
+    after_import.once("pandas.testing", lambda _: _wrap(sys.modules["pandas"]))
 
 
 def listen(new: Listener) -> None:
     global listener
-    listener = new
+    listener, hooks.found_apart = new, new.found_apart
     begin()
 
 
