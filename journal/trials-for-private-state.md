@@ -16,6 +16,13 @@ I first let a lost worker's history go, and tried two later calls instead. That 
 tried calls' inputs are kept, and a new worker runs them again. That is dear with `--reuse`, where an edited function's trial
 repeats two calls of each earlier one. A bound of 10 s, with a notice, would have left a wrong answer.
 
+The kept worker is exempt from the rules that replace others: a model's memory that cannot be put back, and files that a library may
+have kept. Its calls come in program order, so line by line has those too. Under the first rule, calls that ran such a model had no
+trial, and were silently wrong. Under the second, it turned away a call that had run again for a changed file, and a correct script
+stopped for want of a trial. A worker that a *real* call has spent is still replaced, since it may hold that call's outputs open. So such
+a job runs its first call once more. A failed trial stops the job only as the call retires: until then it may just have lacked a
+model's state, which can be sent, and its next attempt gets a new trial. The cost of those runs was not measured.
+
 Noise needs more care than in a model's trials, since nearly every job now has one. A duration, rounded, is often the same in two
 cold runs and less in a warm one. So one clean run has clocks that jump. An output that only tests a duration against a bound, and
 passes it only when warm, still stops the job once. So may a coarse random one, though it must first agree in six pairs of runs.

@@ -201,3 +201,37 @@ def test_reuse_tries_an_edited_function_and_numpy_gets_no_trial(cluster, tmp_pat
         write_files(tmp_path, {SCRIPT: with_imports(PIPELINE.format(more))})
         outcome = cluster.runner.run(tmp_path, options=["--reuse"])
         assert outcome.status == 0 and outcome.stdout == ORACLE.run(tmp_path).stdout, str(outcome)
+
+
+#: Its memory cannot be put back, so an ordinary worker is replaced after each call.
+MODEL = """
+import ctypes
+CODE = b'''#include <stdlib.h>
+static int *field;
+int set(int m) { free(field); field = calloc(100, sizeof *field); return *field = m; }
+int get(void) { return field ? *field : 0; }'''
+if not os.path.exists("model.so"):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", "model.so"], input=CODE, check=True)
+model = ctypes.CDLL("./model.so")
+@task
+def set_up(step):
+    return model.set(7), mesh.grid(step)
+"""
+WITH_A_MODEL = {
+    "a-lazy-global": (True, "return model.set(m), mesh.grid(m)", ""),
+    "another-task-fills": (True, "return mesh.grid()", "set_up(0.5)"),
+    "a-cached-database": (True, "return model.set(m), tables(m)", ""),
+    "a-plain-ensemble": (False, "return model.set(m), mesh.grid()", ""),
+    "state-that-can-be-sent": (False, "return model.get() * m, mesh.grid()", "set_up(1.0)"),
+    "a-chain": (False, "return model.set(model.get() + m), mesh.grid()", ""),
+}
+
+
+@pytest.mark.parametrize("name", WITH_A_MODEL)
+def test_a_model_that_allocates_memory_changes_no_verdict(name, cluster, tmp_path):
+    stops, body, before = WITH_A_MODEL[name]
+    files = study(body, MODEL + before, "[member(m) for m in (1, 2, 3)]")
+    expected, outcome = run_with_oracle(cluster.runner, tmp_path, files)
+    assert (AGAIN in outcome.stderr) == stops, str(outcome)
+    outcome = cluster.runner.run(tmp_path / "work") if stops else outcome
+    assert (outcome.status, outcome.stdout) == (0, expected.stdout), str(outcome)

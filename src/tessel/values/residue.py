@@ -151,7 +151,6 @@ class Sample(msgspec.Struct, array_like=True):
     first: int  #: The ticket of the first such call in its process, or 0 if it is that itself.
     seconds: float
     is_kept: bool = False  #: Whether its process is now the job's kept worker.
-    ends_worker: bool = False
     is_random: bool = False  #: Whether it was seen to draw without a seed.
 
 

@@ -33,6 +33,11 @@ class Private:
         self._first = 0
         self._in_turn = 0  # The ticket of a call that would make this the kept worker.
 
+    @property
+    def must_last(self) -> bool:
+        """What a trial has left here is there line by line too, so the next has to find it."""
+        return self.is_kept and self.sample is not None
+
     def begin(self, body: Body) -> None:
         ticket = body.calls[0].ticket
         is_plain = not (body.lane or body.remade or body.starts or body.given)
@@ -73,10 +78,10 @@ class Private:
             self.holders = self.holders or [program.name]
 
     def finish(
-        self, call: Call, seconds: float, outputs: dict[str, int], *, may_repeat: bool
+        self, call: Call, seconds: float, made: dict[str, int], *, may_repeat: bool, is_spent: bool
     ) -> Sample | None:
         """A call that may have acted outside its files is not run again for a trial's sake."""
-        sample = Sample(self.holders, outputs, self._first, seconds)
+        sample = Sample(self.holders, made, self._first, seconds)
         self._first = self._first or call.ticket
         if self.trial:
             self.sample = sample
@@ -84,7 +89,7 @@ class Private:
             return None
         if allocation.own_devices:  # No worker can run both this call and others.
             return None
-        self.is_kept |= call.ticket == self._in_turn and not sample.first
+        self.is_kept |= call.ticket == self._in_turn and not (sample.first or is_spent)
         sample.is_kept = self.is_kept
         return sample
 

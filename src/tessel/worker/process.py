@@ -96,6 +96,7 @@ class Worker:
                 is_doubtful = isinstance(news, Finished) and news.outcome.is_doubtful
                 READ_ONCE.review()
                 is_spent = self._executor.is_spent or READ_ONCE.is_spent
+                is_spent &= not self._executor.private.must_last
                 with self._lock:
                     self._channel.send(*[Spent()] * (is_spent or is_doubtful), news)
 
@@ -148,9 +149,6 @@ class Worker:
         busy = time.monotonic() - unit.began
         outcome = Outcome(len(seconds), failed, 0, stored, seconds, busy)
         outcome.is_kept, sample = self._executor.private.is_kept, self._executor.private.sample
-        if sample:
-            READ_ONCE.review()
-            sample.ends_worker = self._executor.is_spent or READ_ONCE.is_spent
         outcome.sample = residue.encode(sample) if sample else b""
         return _finished(unit, outcome, parts)
 

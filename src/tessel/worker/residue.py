@@ -150,8 +150,9 @@ class Residue:
         is_unfollowed = report.uses and any(read.program for read in report.uses.reads)
         # Libraries log as they start up, which each worker's do.
         made = dict(self._digests(call, report, outputs, has_logs=False))
-        may_repeat = not (is_unfollowed or self._carried.is_spent)
-        if sample := self.private.finish(call, seconds, made, may_repeat=may_repeat):
+        if sample := self.private.finish(
+            call, seconds, made, may_repeat=not is_unfollowed, is_spent=self._carried.is_spent
+        ):
             told = marshal.loads(report.printed) if report.printed else ()
             sample.is_random = skewing.has_drawn or any(piece[:1] == ("saw",) for piece in told)
         return sample

@@ -143,6 +143,7 @@ class Judge:
             self._take(report, left, len(data))
         if self.starts.takes_back:
             return False
+        self.private.refuse_if_failed()
         if left.variables:
             self._retire_variables(report, left.variables)
         return True

@@ -38,19 +38,28 @@ class Private:
         self._users: set[int] = set()  # Sites.
         self._passed = 0  # A ticket.
         self._due: tuple[Report, int, Sample] | None = None
+        self._failed: tuple[Report, Sample] | None = None  # An attempt.
 
     def accepts(self, report: Report, code: int, sample: Sample) -> bool:
         """If not, the call can retire after `try_due`."""
         self._users.add(report.site)
-        if report.ticket > self._passed and self._calls[code] < TRIED_CALLS:
+        has_failed = self._failed and self._failed[0] is report
+        if report.ticket > self._passed and self._calls[code] < TRIED_CALLS and not has_failed:
             self._due = report, code, sample
         return self._due is None
+
+    def refuse_if_failed(self) -> None:
+        """Come as a call retires. Until then it may only have lacked state that can be sent."""
+        if self._failed:  # Nothing says which call has left the state, or in which holder.
+            report, sample = self._failed
+            sites = [self._sites.by_number[site] for site in (report.site, *self._users)]
+            raise self._refusal(sites, " or ".join(sample.holders))
 
     def try_due(self, meanwhile: Callable[[], None], is_due: Callable[[], bool]) -> None:
         """All calls before it must have retired. While it waits, it does what else `is_due`."""
         if self._due is None:
             return
-        (report, code, sample), self._due = self._due, None
+        (report, code, sample), self._due, self._failed = self._due, None, None
         self._ticket, self._chores = report.ticket, (meanwhile, is_due)
         key, is_skipped = f"{_NOTE}{code:x} {self._calls[code]}", report.floor < 0
         self._link.tell(Try(0, report.ticket, Trial.NONE))
@@ -58,9 +67,9 @@ class Private:
             self._first = 0
         elif self._passes(sample, is_on_kept_worker=sample.is_kept and not is_skipped):
             self._link.note(key, b"1")
-        else:  # Nothing says which call has left the state, or in which holder.
-            sites = [self._sites.by_number[site] for site in (report.site, *self._users)]
-            raise self._refusal(sites, " or ".join(sample.holders))
+        else:
+            self._failed, self._first = (report, sample), 0
+            return
         self._earlier.append(report.ticket)
         self._calls[code], self._passed = self._calls[code] + 1, report.ticket
 
@@ -94,14 +103,8 @@ class Private:
             return self._run(Trial.CLEAN)
         for _ in _PAUSES:
             for ticket in [] if self._first else [*self._earlier]:
-                sample = self._run(
-                    Trial.AFTER_OTHERS if self._first else Trial.BEFORE_OTHERS, ticket
-                )
+                self._run(Trial.AFTER_OTHERS if self._first else Trial.BEFORE_OTHERS, ticket)
                 self._first = self._first or ticket
-                if sample.ends_worker:  # So no call ever finds what it leaves.
-                    self._earlier.remove(ticket)
-                    self._first = 0
-                    return self._run_after_others()
             if (sample := self._run(Trial.AFTER_OTHERS)).first == self._first:
                 return sample
             self._first = 0

@@ -87,6 +87,8 @@ class Undeclared:
 
     def admits(self, call: work.Call) -> bool:
         """Whether a call may start in this process. The view must be paused."""
+        if self._body.trial:  # Those come in program order, so they inherit as line by line.
+            return True
         orders = orders_for(call, self._body, self._inputs)
         READ_ONCE.is_spent |= orders.is_trial and call is not self._body.calls[0]
         return READ_ONCE.admits(call.ticket, self._codes[call.kind], orders.group)
