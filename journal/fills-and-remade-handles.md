@@ -35,6 +35,9 @@ Old and new ran side by side, on 2 slots each, with a load of 110:
 | 8 MiB more before each of 24 calls; one run | Stopped at the limit on a call's size | 14 s |
 | One more entry before each of 3,000 calls; one run | 34 s, and wrong | 52 s |
 
+The script also watches the rows of private tables from imports. With xarray and Matplotlib loaded too, that makes 17,418 watched objects
+in place of 13,795, and a call took 1.85, 0.96 and 0.74 ms for 1.60, 1.60 and 0.92 ms.
+
 Each change still pickles and applies the whole cache, so a script that adds an entry before each call takes quadratic time.
 
 ## A handle that is made anew

@@ -10,6 +10,15 @@ class Scheme:
 
 SMOOTH, ROUGH = Scheme(1.0), Scheme(2.0)
 _cache, _fields, _areas, _scheme = {"lift": {"scale": 1.0}}, {}, {}, None
+_numbered = {1: {"depth": 1.0}}
+_named = {size: {str(at): {"depth": 1.0} for at in range(int(size))} for size in ("100", "2000")}
+
+
+def deepen(factor=None):
+    rows = _numbered[1], _named["100"]["1"], _named["2000"]["1"]
+    for row in rows if factor else ():
+        row["depth"] *= factor
+    return [row["depth"] for row in rows]
 
 
 def entry(key):

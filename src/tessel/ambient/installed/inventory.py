@@ -126,6 +126,8 @@ class Inventory:
         self._groups: dict[Path, _Group] = {(): _Group()}
         self.holders = self._groups[()].holders
         self.wait_for_tasks = self._groups[()].wait_for_tasks
+        self._remote: set[int] = set()  # The positions of holders that can have no settings.
+        self._in_caches: set[int] = set()  # By id, what imports have put there.
         self.unsent: set[str] = set()  #: Modules whose large tables are of no interest.
         #: By id, what imports have made, with each path that led to it.
         self._paths: dict[int, list[Path]] = collections.defaultdict(list)
@@ -140,6 +142,9 @@ class Inventory:
     def changes(self) -> list[Change]:
         """Return those since the last time."""
         return self._unless_busy(self._changes) or []
+
+    def near_holders(self) -> list[tuple[Path, Any]]:
+        return [each for at, each in enumerate(self.holders) if at not in self._remote]
 
     def path_of(self, value: Any) -> Path:
         """Return where any process finds it, if an import has made it."""
@@ -190,6 +195,7 @@ class Inventory:
     def _add(self, group: _Group, unvisited: list[Any]) -> None:
         seen, first = group.seen, self._groups[()].seen
         caches: list[tuple[Path, Any]] = []
+        remote: list[tuple[Path, Any]] = []  # What the search for settings may leave out.
         for path, owner in unvisited:
             if seen is first and not issubclass(type(owner), type | types.FunctionType):
                 self._paths[id(owner)].append(path)
@@ -216,9 +222,7 @@ class Inventory:
                     continue
             storage, is_array = places.storage(owner), places.is_array(cls)
             if storage is owner and _is_private_store(path, owner):
-                if cls in _CACHES and cls is not list and not hooks.in_worker:
-                    group.caches.add(len(group.holders))
-                    group.add(path, owner)
+                remote.append((path, seen.pop(id(owner))))
                 continue
             seen[id(storage)] = storage
             if cls is not tuple:
@@ -235,21 +239,30 @@ class Inventory:
                 if type(key) is str or (is_public and type(key) in _ATOMS)
                 if callable(value) or not HARMLESS.search(str(key))
             ]
+            if seen is first and not hooks.in_worker:
+                remote += _parts_among(path, inside)
             if storage is not owner and not hooks.in_worker:
                 tables = ((k, v) for k, v in inside.items() if type(v) in _CACHES)
                 caches += (((*path, k), v) for k, v in tables if _is_cache_name(k))
         self._add_caches(group, caches)  # They come last, since another name may lead there too.
+        if seen is first and not hooks.in_worker:
+            start = len(group.holders)
+            self._add_caches(group, [each for each in remote if id(each[1]) not in seen])
+            self._remote.update(range(start, len(group.holders)))
         # Only new marks may be made here, or a change to an older holder would be lost.
         _inventory.changed(group.storages[len(group.marks) // 16 :], marks := bytearray())
         group.marks += marks
 
     def _add_caches(self, group: _Group, unvisited: list[tuple[Path, Any]]) -> None:
         """Add them with their entries."""
-        first, met = self._groups[()], set()
+        first = self._groups[()]
+        met = self._in_caches if group is first else set()
         for path, owner in unvisited:
             if group is first:
                 self._paths[id(owner)].append(path)
             if id(owner) in group.seen or id(owner) in first.seen or id(owner) in met:
+                continue
+            if places.is_array(type(owner)) and not owner.flags.writeable:
                 continue
             met.add(id(owner))
             if (cls := type(owner)) is not tuple:
@@ -257,9 +270,12 @@ class Inventory:
                 group.add(path, owner)
                 group.follow_tasks(owner)
             if not places.is_array(cls) and (cls is list or cls not in places.SEQUENCES):
-                inside = places.inside(owner).items()
-                parts = ((k, v) for k, v in inside if _is_entered(type(v)) and not callable(v))
-                unvisited += (((*path, key), part) for key, part in parts if _is_plain_key(key))
+                unvisited += _parts_among(path, places.inside(owner))
+
+
+def _parts_among(path: Path, inside: dict[Any, Any]) -> list[tuple[Path, Any]]:
+    parts = ((k, v) for k, v in inside.items() if not callable(v) and _is_entered(type(v)))
+    return [((*path, k), v) for k, v in parts if _is_plain_key(k) and not str(k).endswith("__")]
 
 
 def _is_plain_key(key: Any) -> bool:

@@ -46,7 +46,7 @@ def look_back(wanted: Collection[str]) -> None:
     """Find what had changed in these packages before they were watched."""
     watch()
     look()
-    for change in fresh.changes(watched, wanted):
+    for change in fresh.changes(_inventory.near_holders(), wanted):
         _new.setdefault(change.path, change)
 
 
