@@ -4,6 +4,7 @@ import itertools
 import re
 
 from tests.promises.scripts.marks import without_nonces
+from tests.undo.harness import MARKER
 
 _MAY_REFUSE = "edit", "variable", "end", "records", "no room"
 _SAME_VALUES = "", "end", "records rolled back"
@@ -86,7 +87,10 @@ def nothing_lost(story):
             oracle = run["oracle"]
             for path, text in (originals | left).items():
                 untouched = oracle["files"].get(path) == oracle["start"].get(path)
-                if untouched and (got := run["files"].get(path, "absent")) != text:
+                if path.startswith(MARKER):
+                    if path in run["files"]:
+                        yield f"run {number} has finished the job, and left its marker {path}"
+                elif untouched and (got := run["files"].get(path, "absent")) != text:
                     yield f"run {number} does not make {path}, which was {text!r} and is {got!r}"
         elif _was_refused(run) and not _follows_a_finished_job(story["runs"][number - 1], run):
             only_copies = [

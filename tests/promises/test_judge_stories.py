@@ -9,6 +9,7 @@ from tests.promises.history import History, read_events
 from tests.promises.judge import judge
 from tests.promises.judge_stories import STORY_PROMISES
 from tests.promises.stories import Desk, Story, campaign_inputs
+from tests.undo.harness import MARKER
 
 ROUNDS = [at / 2 for at in range(-20, 90)]
 MEASURES = {
@@ -90,6 +91,15 @@ def turn_stage_off_and_lose_its_file(story):
     del run["files"]["forecast0.txt"]
 
 
+def marker_of(story):
+    [marker] = [path for path in story["left"] if path.startswith(MARKER)]
+    return marker
+
+
+def leave_the_marker(story):
+    story["runs"][1]["files"][marker_of(story)] = story["left"][marker_of(story)]
+
+
 def measure(name, **fields):
     return lambda story: story[name].update(fields)
 
@@ -112,6 +122,8 @@ DOCTORS = {
     "stage's output gone": ("nothing_lost", turn_stage_off_and_lose_its_file),
     "input changed": ("nothing_lost", change_file("run0/input.nml", lambda _: "")),
     "other folder takes a file": ("nothing_lost", lambda s: s["looks"][0].pop("plot0.txt")),
+    "other folder takes the marker": ("nothing_lost", lambda s: s["looks"][0].pop(marker_of(s))),
+    "marker outlives its job": ("nothing_lost", leave_the_marker),
     "refusal drops the originals": ("nothing_lost", refused(kept=[])),
     "end refused half way, with no originals": ("nothing_lost", refused(change="end", kept=[])),
     "listed, with no originals": ("nothing_lost", refuse_a_listed_job),
