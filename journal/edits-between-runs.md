@@ -38,6 +38,17 @@ The script's own lines run twice. Where that could show in another way (piped in
 that prints, a server, an untracked path, lines before the import, a notebook), the run asks as before. So it does if the second go
 changes one of the files. An analysis that ends with 0 finishes the job, as it did in 0.3.2 and does under `--keep`.
 
+## Edits while the run is alive
+
+The seal tells those by the size and time with which the job last closed a file. But a staged output is written by a node, or in the
+untracked store, and the script only renames it. So its edit passed for the job's: the resume did not ask, and saved it among the
+leftovers. That held for every large output, and for a small one if it was written ahead (23 of 80 runs on a busy machine). A `chmod`
+or `utime` also made the observer forget the time, which hid any later edit that kept the size.
+
+Now the observer remembers both when a file is moved in, and takes the time again after such a call (0 of 80). That is one more `statx`
+for each; it was not timed. A file that is still open when the script moves it in is left out, since it may be written through a mapping.
+Hashing at publication would also catch an edit that keeps size and time, but would read every output once more.
+
 ## Databases
 
 Opening a killed job's database moves its log into it, with no before-image. Copying at each `connect` would cost every run the whole

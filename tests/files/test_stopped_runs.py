@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tessel.protocol.files import STAGED_BYTES
 from tests.support.commands import wait_until
 from tests.support.scripts import SCRIPT, read_files, write_files
 from tests.support.stores import await_seals, kill_with_watcher, stores_of
@@ -157,6 +158,40 @@ def test_edit_while_the_run_is_alive_is_not_rolled_back(stop, cluster, work):
     refused = cluster.runner.run(work)
     assert (refused.status, refused.files["state"][1]) == (1, b"edited")
     assert finish(cluster, work, options=["--keep=state"]).files["state"][1] == b"edited1"
+
+
+@pytest.mark.parametrize(
+    ("call", "name"),
+    [
+        ('append("state", LARGE)', "state"),
+        ('append("new", LARGE)', "new"),
+        ('fill_deep("top", LARGE)', "top/deep/a"),
+        ('fill_deep("top", "small")', "top/deep/a"),
+    ],
+    ids=["updated", "new", "large folder", "small folder"],
+)
+def test_edit_of_a_staged_output_that_keeps_its_size_is_not_rolled_back(call, name, cluster, work):
+    """The script's process only gives such a file its name and its time."""
+    lines = f"""
+LARGE = "1" * {STAGED_BYTES}
+
+@task
+def fill_deep(folder: WriteDir, text):
+    os.makedirs(folder + "/deep")
+    for name in "ab":
+        Path(folder, "deep", name).write_text(text)
+
+{call}; barrier(); pause()
+"""
+    with start_paused(cluster, work, lines) as running:
+        with open(work / name, "r+") as file:
+            file.write("edit")
+        running.interrupt()
+        running.wait()
+    (work / "../hold").unlink()
+    refused = cluster.runner.run(work)
+    assert (refused.status, (work / name).read_text()[:4]) == (1, "edit"), refused.stderr
+    assert f"--keep {work / name}." in refused.stderr
 
 
 def test_edit_of_a_file_that_the_script_has_open_is_saved(cluster, work):

@@ -313,6 +313,46 @@ def test_a_file_added_to_a_staged_folder_is_still_known(project):
     assert f"has added {project / 'out/plot'} to a folder" in project.refusal()
 
 
+@pytest.mark.parametrize("is_edited", [False, True])
+@pytest.mark.parametrize(
+    "script",
+    [
+        'Path("out").write_text("ours"); os.chmod("out", 0o600)',
+        'Path("out").write_text("ours"); os.utime("out", (1, 1))',
+        'Path("out").write_text("ours"); os.utime(os.open("out", os.O_RDONLY), (1, 1))',
+        '(p := Path(os.environ["CONTROL"], "out")).write_text("ours"); p.rename("out")',
+    ],
+    ids=["mode", "time", "time by descriptor", "from an untracked folder"],
+)
+def test_a_file_is_still_known_after_it_was_dated_or_moved_in(project, script, is_edited):
+    def edit():
+        later = (project / "out").stat().st_mtime_ns + 10**9
+        project.write(out="mine")
+        os.utime(project / "out", ns=(later, later))
+
+    project.write(f"{script}\nif not run.is_resumed: {PAUSE}")
+    stop_after(project, edit if is_edited else lambda: None)
+    if is_edited:
+        assert "out, and so has someone else" in project.refusal()
+    else:
+        project.run()
+
+
+def test_a_file_that_is_moved_in_while_mapped_stays_the_jobs(project):
+    project.write(
+        """
+        import mmap
+        (path := Path(os.environ["CONTROL"], "out")).write_text("ours"); os.utime(path, (1, 1))
+        with open(path, "r+b") as file:
+            mapped = mmap.mmap(file.fileno(), 0)
+        path.rename("out"); mapped[:] = b"more"
+        """
+    )
+    project.stop()
+    project.run()
+    assert project.read("out") == "more"
+
+
 def test_a_name_that_the_job_made_and_removed_is_free_for_others(project):
     project.write(
         """

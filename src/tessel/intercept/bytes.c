@@ -85,6 +85,14 @@ void lose_sight(Inode *inode) {
     inode->is_dirty = true;
 }
 
+/* The job leaves a file like this. Any change that is not seen from now on is a stranger's. */
+void remember_content(Inode *inode, const struct statx *status) {
+    inode->size = status->stx_size;
+    inode->time = nanoseconds_of(status->stx_mtime);
+    inode->is_known = true;
+    inode->is_dirty = false;
+}
+
 static bool has_changed(const Inode *inode, const struct statx *status) {
     return inode->is_known && !inode->is_blind && !inode->writers &&
            (inode->size != (long)status->stx_size ||
@@ -388,11 +396,7 @@ void before_close(int file) {
     if (!inode)
         return;
     if (inode->is_dirty && !inode->is_blind && !inode->writers && !describe(file, "", 0, &status) &&
-        !(inode->is_known && inode->size != (long)status.stx_size)) {
-        inode->size = status.stx_size;
-        inode->time = nanoseconds_of(status.stx_mtime);
-        inode->is_known = true;
-        inode->is_dirty = false;
-    }
+        !(inode->is_known && inode->size != (long)status.stx_size))
+        remember_content(inode, &status);
     give_log_lock();
 }

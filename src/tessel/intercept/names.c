@@ -289,6 +289,8 @@ static int meet_entry(const struct dirent64 *entry, void *folder) {
     return 0;
 }
 
+static bool may_be_open(const Site *site);
+
 int before_rename(Call *call, int at, const char *path, int to_at, const char *to_path, int flags) {
     Site from, to;
     int found = enter(call, &from, at, path, NO_FOLLOW);
@@ -314,6 +316,8 @@ int before_rename(Call *call, int at, const char *path, int to_at, const char *t
         /* An old file may become another on an overlay. Nothing is to be learnt of a new one. */
         call->path = from.is_tracked && is_new(&from.self, LOG) && !*call->records ? NULL : to_path;
         call->inode = from.is_tracked ? inode_of(&from.self) : NULL;
+        call->is_complete = call->is_birth && S_ISREG(from.self.stx_mode) &&
+                            (strstr(from.path, STORE_NAME) || !may_be_open(&from));
         if (call->is_birth && is_folder(&from))
             each_entry(from.path, meet_entry, from.path);
     }
@@ -335,7 +339,12 @@ int before_describing(Call *call, int at, const char *path, int following) {
     note_use(&site, S_ISREG(site.self.stx_mode) ? READS : ASKS_LINK, false);
     if (!site.is_tracked || inode_of(&site.self)->is_output)
         return 0;
-    inode_of(&site.self)->time = 0;
+    Inode *inode = inode_of(&site.self);
+    if (inode->time && !has_other_content(&site)) { /* A stranger's change must go on showing. */
+        inode->time = 0; /* This process may be killed. */
+        call->inode = inode, call->at = at, call->path = path ? path : "";
+        call->ending = ENDS_DESCRIBING;
+    }
     EACH_UNDO_LOG(log) {
         if (is_new(&site.self, log))
             continue;
@@ -345,6 +354,13 @@ int before_describing(Call *call, int at, const char *path, int following) {
             sync_log();
     }
     return 0;
+}
+
+/* The file's time may be another now. It is no link, so the call has followed any. */
+void after_describing(Call *call) {
+    struct statx status;
+    if (!describe(call->at, call->path, 0, &status) && find_inode(&status) == call->inode)
+        call->inode->time = nanoseconds_of(status.stx_mtime);
 }
 
 /* Opening. */
@@ -512,6 +528,8 @@ static Inode *welcome(Call *call, const struct statx *status) {
     }
     if (call->is_birth && S_ISDIR(status->stx_mode) && *shared->last_folder.path)
         shared->last_folder.inode = status->stx_ino;
+    if (call->is_complete)
+        remember_content(inode, status);
     inode->is_tracked = true;
     inode->rules = shared->rules;
     return inode;

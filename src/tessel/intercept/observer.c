@@ -119,6 +119,8 @@ bool end_call(Call *call, long result) {
         after_naming(call, result);
     else if (call->ending == ENDS_CONNECTION)
         after_connection(call, result < 0 && error == ECONNREFUSED);
+    else if (call->ending == ENDS_DESCRIBING)
+        after_describing(call);
     else if (call->ending != ENDS_SIMPLY)
         after_write(call, result);
     if (call->flags && result >= 0 && (subject || result == STDOUT_FILENO || result == STDERR_FILENO))
@@ -320,6 +322,14 @@ void tessel_log_spare(const char *path) {
     if (describe(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, &status) || !take_log_lock())
         return;
     inode_of(&status)->is_spared = true;
+    give_log_lock();
+}
+
+void tessel_log_remember(const char *path) {
+    struct statx status;
+    if (describe(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, &status) || !take_log_lock())
+        return;
+    remember_content(inode_of(&status), &status);
     give_log_lock();
 }
 

@@ -128,10 +128,11 @@ typedef struct {
         const char *path;
     } wanted; /* What is missing, if the call says that something is. */
     bool holds_lock, is_tracked;
-    enum { ENDS_SIMPLY, ENDS_OPEN, ENDS_NAMING, ENDS_WRITE, ENDS_APPEND, ENDS_CONNECTION } ending;
+    enum { ENDS_SIMPLY, ENDS_OPEN, ENDS_NAMING, ENDS_WRITE, ENDS_APPEND, ENDS_CONNECTION, ENDS_DESCRIBING } ending;
     int at; /* The descriptor, or with `path` what the call leaves in place. */
     const char *path;
     bool is_birth, is_link;
+    bool is_complete; /* It brings in a file that nobody has open. */
     bool syncs; /* It takes a name from something that is old to LOG. */
     bool is_hasty; /* It makes a name whose record is not yet on the disk. */
     Record *records[8];
@@ -290,6 +291,7 @@ int before_link(Call *call, int at, const char *path, int following, int to_at, 
 int before_removal(Call *call, int at, const char *path, bool is_folder);
 int before_rename(Call *call, int at, const char *path, int to_at, const char *to, int flags);
 int before_describing(Call *call, int at, const char *path, int following);
+void after_describing(Call *call);
 int before_truncation(Call *call, const char *path, long size);
 bool has_other_holder(const Site *site);
 void mind_folder(Log log, const Site *site);
@@ -300,6 +302,7 @@ bool has_other_content(const Site *site);
 void check_for_stranger(const Site *site);
 void keep_bytes(Log log, Inode *inode, const char *source, long start, long end);
 void lose_sight(Inode *inode);
+void remember_content(Inode *inode, const struct statx *status);
 int before_write(Call *call, const FileCall *kind, const long with[6]);
 void after_write(Call *call, long result);
 void before_close(int file);

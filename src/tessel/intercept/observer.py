@@ -135,6 +135,11 @@ def is_new(path: str) -> bool:
     return bool(_library.tessel_log_is_new(os.fsencode(path)))
 
 
+def remember(path: str) -> None:
+    """A file that was written out of sight is complete. Unseen changes of it are now others'."""
+    _library.tessel_log_remember(os.fsencode(path))
+
+
 def spare(path: str) -> None:
     """Keep a new file in the job's `calls` folder, if it is removed, replaced or emptied."""
     _library.tessel_log_spare(os.fsencode(path))

@@ -4,6 +4,7 @@ import os
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from typing import NamedTuple
 
+from tessel.intercept import observer
 from tessel.paths.dates import Lineup, set_times, times_in
 from tessel.paths.merge import changed_meanwhile
 from tessel.paths.probes import MAX_SEPARATE_SYNCS, exists, sync_file_system
@@ -76,6 +77,7 @@ def adopt(layer: Layer, path: str) -> bool:
     try:
         if layer.span:
             set_times(layer.spare, {"": layer.span[-1]})
+        observer.remember(layer.spare)
         os.link(layer.spare, path)
     except OSError:
         return False

@@ -16,6 +16,7 @@ from stat import S_ISGID, S_ISREG
 
 from tessel import undo
 from tessel.client.link import Link
+from tessel.intercept import observer
 from tessel.paths import inheritance, rights
 from tessel.paths.dates import set_times
 from tessel.paths.disk import Disk
@@ -62,8 +63,11 @@ class StagedTree(tree.Tree):
                 tree.move(self.path, path)
             except OSError:  # Its place has turned out to be on another file system.
                 tree.Tree(tree.Packed(self.path)).extract(path)
+        files = [name for name, mode, _ in self.items if S_ISREG(mode)]
         if time_ns is not None:
-            set_times(path, {name: time_ns for name, mode, _ in self.items if S_ISREG(mode)})
+            set_times(path, dict.fromkeys(files, time_ns))
+        for name in files:
+            observer.remember(path + name)
 
 
 def checksum_of(content: tree.Tree) -> int:
