@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tessel.undo import asides, files, machines, stores
-from tessel.undo.jobs import Index, Job, LoggedRun, short_digest
+from tessel.undo.jobs import Index, Job, LoggedRun, State, short_digest
 from tessel.undo.rewinding import Rewound
 
 _UNPLACED = "marker"  # In a run's folder. Moving it out succeeds once, and never after `unmark`.
@@ -67,9 +67,8 @@ def put_up(job: Job, index: Index) -> None:
 def mark(run: LoggedRun) -> None:
     """Put the marker in place, if a new job on a copy of the folder would repeat an update."""
     job, unplaced = Job(run.index.directory, run.index.title), f"{run.folder}/{_UNPLACED}"
-    standing = run.index.standing() if run.index.is_resumable else None  # It may be an earlier one.
     with suppress(OSError):
-        if standing and files.exists(unplaced) and _has_updates(standing):
+        if run.index.is_resumable and files.exists(unplaced) and _needs_marker(run.index):
             files.sync([unplaced])
             if machines.is_same(job.identity, run.index.identity):
                 os.rename(unplaced, _marker(job))
@@ -80,7 +79,7 @@ def settle(run: LoggedRun) -> None:
     """The run has ended. Its marker goes if all that it changed is back as it was."""
     mark(run)
     with suppress(OSError):
-        if not ((standing := run.index.standing()) and _has_updates(standing)):
+        if not _needs_marker(run.index):
             unmark(run)
 
 
@@ -97,6 +96,17 @@ def take_down(job: Job) -> None:
     for file in _files(job):
         Path(file).unlink(missing_ok=True)
         files.sync_names([file])
+
+
+def _needs_marker(index: Index) -> bool:
+    """A resume undoes the run that stands, and may undo one that was kept for another script."""
+    return any(
+        _has_updates(run)
+        for run in index.logged()
+        if (entry := run.entry).state == State.STANDS
+        or (entry.state == State.KEPT and entry.kept_for != entry.version)
+        if files.exists(run.log.file)
+    )
 
 
 def _has_updates(run: LoggedRun) -> bool:
