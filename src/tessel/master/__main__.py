@@ -34,7 +34,7 @@ from tessel.master.staging import Staging
 from tessel.master.stderr import StderrRelay
 from tessel.net.background import spawn
 from tessel.net.cluster import Cluster
-from tessel.net.connection import Connection, adopt, listen
+from tessel.net.connection import Connection, adopt, listen, pulse, serve_many
 from tessel.net.head_client import Fenced, HeadClient
 from tessel.net.loop import run_and_exit
 from tessel.protocol import nodes, script
@@ -243,6 +243,7 @@ class MasterProcess:
     async def _tick_forever(self, master: Master, mapped_limit: int) -> None:
         process, baseline = psutil.Process(), None
         while not self._stopped:
+            serve_many(len(master.copies.hosts))
             self._event(Master.tick)
             self._event(lambda _: self._observer.tick())
             self._event(self._tend_files)
@@ -329,6 +330,7 @@ class MasterProcess:
         master = self._master
         if master is None or self._stopped:
             return
+        pulse()  # The loop's own goes by CPU time, of which we may get little.
         master.now = time.monotonic()
         try:
             handler(master, *arguments)

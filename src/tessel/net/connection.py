@@ -53,6 +53,7 @@ _HANDSHAKE_BYTES = _GREETING_BYTES + 32
 # Slices of this size, written only while the peer keeps up, stay in the processor's cache.
 _SLICE_BYTES = 256 * 1024
 _BRACE_OVER_GRACE = 10
+_PEERS_A_BEAT, _MOST_STANDING_GRACE = 8, 55
 _LOG_SECONDS = 60  # A refused member keeps trying.
 
 log = logging.getLogger(__name__)
@@ -287,11 +288,17 @@ class Connection(asyncio.Protocol):
 class _Pulse:
     connections: ClassVar[weakref.WeakSet[Connection]] = weakref.WeakSet()
     due = braced_until = 0.0
-    grace = 0
+    grace = least_grace = 0
 
 
 def _keep_alive() -> KeepAlive:
-    return KeepAlive(_Pulse.grace if time.monotonic() < _Pulse.braced_until else 0)
+    braced = _Pulse.grace if time.monotonic() < _Pulse.braced_until else 0
+    return KeepAlive(max(braced, _Pulse.least_grace))
+
+
+def serve_many(peers: int) -> None:
+    """Have all peers allow us more silence, the longer a round of them takes when CPU is short."""
+    _Pulse.least_grace = min(peers // _PEERS_A_BEAT, _MOST_STANDING_GRACE)
 
 
 def _brace(beats: int) -> None:
@@ -455,7 +462,7 @@ def _explain_tls(error: OSError) -> str:
         return f"the peer's TLS certificate is not from this cluster ({error.verify_message})"
     if isinstance(error, ssl.SSLError):
         return f"the TLS handshake failed ({error.reason}); perhaps only one of us uses TLS"
-    return "the peer broke off the TLS handshake; its certificates may be another cluster's"
+    return "the peer broke off the TLS handshake; one of us is short of CPU, or of another cluster"
 
 
 def _log_refusal(peer: Any, reason: str) -> None:
