@@ -18,6 +18,8 @@ from tessel.launch.processes import is_running
 from tessel.net.cluster import LOOPBACK, Cluster
 from tests.cluster.heads import is_alive
 from tests.support.commands import TESSEL, Command, tessel, wait_until
+from tests.support.machines import MPI_SETTINGS, on_machine, require_machines
+from tests.support.scripts import SEQUENTIAL, read_files
 
 MACHINES = ["c1", "c2", "c3"]  # Names that only Slurm knows.
 CONFIGURATION = """
@@ -44,7 +46,11 @@ PartitionName=all Nodes=ALL Default=YES
 
 
 @pytest.fixture
-def slurm(monkeypatch):
+def slurm(monkeypatch, request):
+    """With a parameter, each machine has its own host name."""
+    is_apart = hasattr(request, "param")
+    if is_apart:
+        require_machines()
     programs = [shutil.which(name) for name in ("munged", "slurmctld", "slurmd", "sbatch")]
     if None in programs or getpass.getuser() != "root":
         pytest.skip("this needs root, and Slurm and MUNGE installed")
@@ -64,7 +70,10 @@ def slurm(monkeypatch):
         files = [f"--{kind}-file={folder}/{kind}" for kind in ("key", "pid", "seed")]
         munge = stack.enter_context(Command(["munged", "-Ff", f"--socket={folder}/munge", *files]))
         munge.wait_for((folder / "munge").exists, "munged")
-        daemons = [["slurmctld", "-Dc"], *(["slurmd", "-DN", name] for name in MACHINES)]
+        daemons = [["slurmctld", "-Dc"]]
+        for name in MACHINES:
+            words = ["slurmd", "-DN", name]
+            daemons.append(on_machine(name, words, folder) if is_apart else words)
         for command in [stack.enter_context(Command(words)) for words in daemons]:
             stack.callback(lambda command=command: print(command))
         wait_until(lambda: run("sinfo", "-h", "-o%D %T") == "3 idle", "Slurm's machines")
@@ -365,3 +374,39 @@ def test_a_heterogeneous_job_is_used_whole_with_its_gpus(slurm, tmp_path):
     sizes = [(node["cores"], node["memory"] >> 20, node["gpus"]) for node in nodes]
     assert sizes == [(3, 2000, 0), (2, 1000, 2)]
     assert (tmp_path / "printed").read_text() == "0 0,1\n"
+
+
+@pytest.mark.skipif(not shutil.which("mpif90"), reason="this needs Open MPI's Fortran compiler")
+@pytest.mark.parametrize("slurm", ["apart"], indirect=True)
+def test_the_mpi_example_outlives_a_node_and_two_allocations(slurm, tmp_path, monkeypatch):
+    for name, value in MPI_SETTINGS.items():
+        monkeypatch.setenv(name, value)
+    plain = shutil.copytree(Path(__file__).parents[2] / "examples/mpi", tmp_path / "plain")
+    subprocess.run(["mpif90", "-O2", "-o", "model", "model.f90"], cwd=plain, check=True)
+    folder, work = tmp_path / "cluster", shutil.copytree(plain, tmp_path / "work")
+    args = ["--members=2", "--years=4", "--cores=2"]
+    study = f"cd work && {TESSEL} run --cluster {folder} --report ../report.json ensemble.py"
+    study += f" {' '.join(args)} > ../printed && touch ../finished"
+
+    def kill_a_node_with_remote_ranks(nodes):
+        for node in nodes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if {"orted", "prted"} & {each.name() for each in node.children(recursive=True)}:
+                    node.kill()
+                    return True
+
+    def years():
+        return len([*work.glob("archive/*/*.txt")])
+
+    with allocation(folder, machines=3, then=study) as status:
+        nodes = [psutil.Process(node["pid"]) for node in status["nodes"]]
+        wait_until(lambda: kill_a_node_with_remote_ranks(nodes), "ranks on a second machine")
+        wait_until(years, "a year on the nodes that are left")
+    with allocation(folder, machines=3, then=study):
+        wait_until(lambda: years() > 2, "more years")
+    with allocation(folder, machines=3, then=study):
+        wait_until((tmp_path / "finished").exists, "the script to finish")
+    expected = SEQUENTIAL.run(plain, "ensemble.py", args=args)
+    assert (tmp_path / "printed").read_text() == expected.stdout and "nan" not in expected.stdout
+    assert read_files(work) == expected.files and years() == 8
+    assert json.loads((tmp_path / "report.json").read_text())["skipped"]

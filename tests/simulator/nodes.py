@@ -8,7 +8,8 @@ import msgspec
 from tessel.node.node import Node
 from tessel.node.room import Room, measure_room
 from tessel.protocol.heads import Member
-from tessel.protocol.nodes import Cause, Returned, ToNode
+from tessel.protocol.nodes import Cause, Reserved, Returned, ToNode
+from tessel.protocol.template import Assist
 from tessel.protocol.work import Body, Corrupt, Finished, Outcome
 from tessel.worker.lane import LaneOutputs
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
@@ -74,7 +75,7 @@ class Workers:
     def __init__(self, process, session):
         self._process, self._session = process, session
         self._program, self._checker = process.world.runs[session.attach.job, session.attach.epoch]
-        self.running = {}
+        self.running, self.assisting = {}, set()
         self._fed, self._work = {}, {}  # By unit.
 
     def define(self, definition):
@@ -84,6 +85,11 @@ class Workers:
         self.running[unit], self._work[unit] = self._run(unit, work), work
         self._process.after(0.0001, partial(self._step, unit))
 
+    def engage(self, unit, role):
+        if isinstance(role, Assist):
+            self.assisting.add(unit)
+            self._process.after(0.001, partial(self._session.line.send, Reserved(unit, [])))
+
     def on_start(self, call):
         """For tests to watch."""
 
@@ -91,7 +97,10 @@ class Workers:
         self._fed.setdefault(unit, []).append(feed)
 
     def kill(self, unit):
-        del self.running[unit]
+        if unit in self.assisting:
+            self.assisting.remove(unit)
+        else:
+            del self.running[unit]
 
     def on_shown(self, pipe):
         raise AssertionError("these workers write nothing")

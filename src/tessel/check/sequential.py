@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import socket
 import sys
 import time
 from collections.abc import Iterator
@@ -70,6 +71,7 @@ class Sequential(Engine):
             with observer.paused():
                 found = devices.usable(origin.environment)
             allocation.own_devices = devices.showing(origin.environment, found[: options.gpus])
+        allocation.hosts = [socket.gethostname()] * options.nodes
         during = allocation.for_task(before, options.cores)
         changed = {name for name, _ in before.items() ^ during.items()}
         _set_variables(changed, during)
@@ -78,7 +80,7 @@ class Sequential(Engine):
                 yield
         finally:
             _set_variables(changed, before)
-            allocation.grant, allocation.own_devices = None, {}
+            allocation.grant, allocation.own_devices, allocation.hosts = None, {}, []
 
 
 def _set_variables(names: set[str], environment: dict[str, str]) -> None:

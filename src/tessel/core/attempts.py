@@ -6,7 +6,7 @@ from enum import Enum, auto
 
 from tessel.core.hosts import Host
 from tessel.protocol.nodes import Extent
-from tessel.protocol.work import Outcome, Stored
+from tessel.protocol.work import Contact, Outcome, Stored
 
 
 class Stage(Enum):
@@ -25,6 +25,7 @@ class Unit:
     cores: int = 0
     gpus: int = 0
     team: Sequence[Host] = ()  #: If it takes whole nodes: all of those, with `host` last.
+    contacts: Sequence[Contact] = ()  #: From those that have been reserved.
     seconds: float = 0.0  #: Expected.
     pieces: int = 0  #: Of a bundle.
     expected_bytes: int = 0

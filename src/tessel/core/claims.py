@@ -72,7 +72,7 @@ class Claims:
             if not size.gpus:  # Grants count only cores, so all nodes with GPUs are claimed.
                 if teams.among(size, (host for host in healthy if host.claim)):
                     continue
-                large = islice(large, _TOKEN_HOSTS)
+                large = islice(large, max(_TOKEN_HOSTS, size.nodes))
             for host in [*large] or teams.among(size, healthy):
                 self._set(host, host.claim or _TOKEN_CORES)
 

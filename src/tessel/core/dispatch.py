@@ -32,7 +32,7 @@ from tessel.core.undeclared.forwarding import Forwarding
 from tessel.core.underway import Underway
 from tessel.core.units import Plan, Planner
 from tessel.core.writers import Writers
-from tessel.protocol.nodes import Cancel, Cause, Crew, Ran, Returned, Run, Split
+from tessel.protocol.nodes import Cancel, Cause, Crew, Ran, Reserved, Returned, Run, Split
 from tessel.protocol.script import Tried, Try
 from tessel.protocol.work import LARGE_BYTES, Define, Outcome
 
@@ -192,9 +192,10 @@ class Dispatcher:
         if not bundle.pieces:
             bundle.stage = Stage.SQUASHED
 
-    def on_reserved(self, host: Host, number: int) -> None:
-        if unit := self.units.get(number):
-            teams.reserve_next(unit, self._outbox, after=host)
+    def on_reserved(self, host: Host, message: Reserved) -> None:
+        if unit := self.units.get(message.unit):
+            unit.contacts = [*unit.contacts, *message.contacts]
+            teams.reserve_next(unit, self._graph.tasks.kind[unit.tasks[0]], self._outbox, host)
 
     def on_ran(self, host: Host, message: Ran) -> None:
         self._writers.wrote(host, message.extents)
@@ -242,6 +243,12 @@ class Dispatcher:
             return
         self._underway.remove(unit)
         first = unit.tasks[0]
+        if message.cause is Cause.UNSHARED:
+            raise Halt(
+                f"{self._graph.describe(first)} runs on several nodes, so it needs a file system"
+                f" that they share: {message.detail}. Start the script in a folder that all nodes"
+                " can write to, or leave out `nodes`. The call has not started."
+            )
         if message.cause is Cause.RECALLED:
             self._recalled.add(first)
             self._commits.excuse(unit)
@@ -355,7 +362,7 @@ class Dispatcher:
         plan = self._planner.plan(task, self.placement, single=self.space.tight, bundled=False)
         if self._locate(plan):
             self._send(plan, unit := self._book(plan, team[-1], now, team), urgent)
-            teams.reserve_next(unit, self._outbox)
+            teams.reserve_next(unit, self._graph.tasks.kind[task], self._outbox)
         else:
             self._park(plan, now)
 
@@ -403,7 +410,8 @@ class Dispatcher:
         kind = graph.tasks.kind[first]
         prepared = self._writers.prepare(host, now)
         assert prepared, "a host is usable only while it could have a partner"
-        self._define(set(gather(graph.tasks.kind, plan.tasks)), host)
+        for each in team or [host]:
+            self._define(set(gather(graph.tasks.kind, plan.tasks)), each)
         unit = Unit(plan.tasks, self._next_number, host, weight(graph.kinds[kind], host))
         if team:
             unit.team, unit.cores = team, host.member.cores

@@ -239,8 +239,8 @@ class Master:
                 self.dispatcher.backlog.on_ran(host, message, self.now)
                 self._laggards.on_ran(host, message, self.now)
                 self.dispatcher.on_ran(host, message)
-            case nodes.Reserved(number):
-                self.dispatcher.on_reserved(host, number)
+            case nodes.Reserved():
+                self.dispatcher.on_reserved(host, message)
             case nodes.Split():
                 self.dispatcher.on_split(host, message)
             case nodes.Stored(pack, count, stored_bytes):

@@ -26,6 +26,8 @@ Near = Callable[[Collection[Host]], Iterator[Host]]  #: Picks out those that hav
 def weight(kind: Kind, host: Host) -> int:
     """Return the cores that a task keeps from others, by its claim on cores or on memory."""
     cores = host.member.cores
+    if kind.nodes:
+        return cores
     if not kind.memory:
         return min(kind.cores, cores)
     return min(max(kind.cores, cores // max(1, host.member.memory // kind.memory)), cores)
@@ -114,6 +116,8 @@ class Placement:
 
     def _holding(self, size: Size) -> tuple[Collection[Host], dict[Host, None]]:
         """Return the hosts that are each large enough for a task, and those of them with room."""
+        if size.nodes:
+            return (), {}
         if size not in self._large:
             large = {host for host in self.usable if host.member.size.holds(size)}
             roomy = {host: None for host in self.roomy if host in large}

@@ -38,9 +38,9 @@ class Shortfalls:
             if members and not teams.find(size, members, lambda member: member):
                 which = " that can run this job" if unfit else ""
                 raise Halt(
-                    f"{self._first(size)} asks for {_describe(size, size)}, which no machine{which}"
-                    f" has: {_describe_best(size, members)}. Ask for less, or add a machine that"
-                    " has as much, then run the same command to resume."
+                    f"{self._first(size)} asks for {_describe(size, size)}, more than the"
+                    f" machines{which} have: {_describe_best(size, members)}. Ask for less, or add"
+                    " machines, then run the same command to resume."
                 )
             self._lacking[size] = before.get(size, now)
             if size != Size() and now - self._lacking[size] > _NOTICE_SECONDS:
@@ -60,6 +60,11 @@ class Shortfalls:
 
 
 def _describe_best(size: Size, members: list[Member]) -> str:
+    if size.nodes:
+        count = sum(member.size.holds(size) for member in members)
+        largest = _describe(max(member.size for member in members), size._replace(nodes=0))
+        each = f", and the largest has {largest}" if count < len(members) else ""
+        return f"{count} of the {len(members)} nodes would do{each}"
     machines = defaultdict(list)
     for member in members:
         machines[teams.machine_of(member)].append(member)
@@ -73,6 +78,7 @@ def _describe_best(size: Size, members: list[Member]) -> str:
 
 def _describe(size: Size, asked: Size) -> str:
     parts = (
+        (f"nodes={size.nodes}", asked.nodes),
         (f"cores={size.cores}", asked.cores > 1),
         (f"memory={format_size(size.memory)}", asked.memory),
         (f"gpus={size.gpus}", asked.gpus),

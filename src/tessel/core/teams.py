@@ -1,5 +1,6 @@
-"""Units that take several whole nodes: those of one machine, for a task that is wider than each.
+"""Units that take several whole nodes.
 
+A task asks for those with `nodes`, or by being wider than each of one machine's nodes.
 All of a team's nodes count as full from the start, so the job sends them nothing more. They are
 then reserved one at a time, in the order of their names, so no two teams can wait for each other,
 whatever their jobs. The last one runs the unit.
@@ -7,6 +8,7 @@ whatever their jobs. The last one runs the unit.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from itertools import islice
 from typing import TypeVar
 
 from tessel.core.attempts import Unit
@@ -21,6 +23,9 @@ T = TypeVar("T")
 
 def find(size: Size, nodes: Iterable[T], member: Callable[[T], Member]) -> list[T]:
     """Return the first nodes that can hold a call together, or none."""
+    if size.nodes:
+        team = [*islice((each for each in nodes if member(each).size.holds(size)), size.nodes)]
+        return team if len(team) == size.nodes else []
     machines: defaultdict[object, list[T]] = defaultdict(list)
     for node in nodes:
         team = machines[machine_of(member(node))]
@@ -50,11 +55,12 @@ def total(members: Iterable[Member]) -> Size:
 def describe(unit: Unit) -> Team | None:
     if not unit.team:
         return None
-    return Team([device for host in unit.team[:-1] for device in host.member.gpus])
+    return Team([device for host in unit.team[:-1] for device in host.member.gpus], unit.tasks[0])
 
 
-def reserve_next(unit: Unit, outbox: Outbox, after: Host | None = None) -> None:
-    outbox.send(unit.team[unit.team.index(after) + 1 if after else 0], Reserve(unit.number))
+def reserve_next(unit: Unit, kind: int, outbox: Outbox, after: Host | None = None) -> None:
+    host = unit.team[unit.team.index(after) + 1 if after else 0]
+    outbox.send(host, Reserve(unit.number, kind, [*unit.contacts] if host is unit.host else []))
 
 
 def dismiss(unit: Unit, outbox: Outbox) -> None:

@@ -73,7 +73,8 @@ class Planner:
 
     def add_kind(self) -> None:
         kind = self._graph.kinds[-1]
-        self._classes.append(0 if kind.timeout else (kind.cores, kind.memory, kind.gpus))
+        is_alone = kind.timeout or kind.nodes
+        self._classes.append(0 if is_alone else (kind.cores, kind.memory, kind.gpus))
         self._fits.clear()
 
     def is_plain(self, kind: int) -> bool:

@@ -103,7 +103,7 @@ int copy_up(Place *place, unsigned use) {
         return 0;
     char draft[ROOT_MAX + 32];
     const char *from = place->path;
-    sprintf(draft, "%s-copy-%ld", view_root(), KERNEL(gettid, 0));
+    sprintf(draft, "%s-copy-%x-%ld", view_root(), busy_home(), KERNEL(gettid, 0));
     KERNEL(unlinkat, AT_FDCWD, draft, 0);
     if (take_over(place, COPIED) < 0 || copy_item(from, draft, &place->status) < 0)
         return -1;

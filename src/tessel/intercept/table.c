@@ -8,6 +8,7 @@
 #include "faults.h"
 #include "observer.h"
 
+#include <linux/futex.h>
 #include <signal.h>
 #include <sys/mman.h>
 
@@ -28,6 +29,10 @@ typedef struct {
 } Changed;
 
 enum { CHANGED_SLOTS = 1 << 19, CHANGED_WAYS = 4 };
+
+/* Flags that change what other processes find at a path; see `await_copies`. */
+enum { ALTERING = APPENDED | WRITTEN | COPIED | HIDING | GIVEN | CLEARED | REOPENED | STOOD_IN };
+enum { UNSENT_SLOTS = 256 };
 
 typedef struct {
     uint32_t state;      /* Since the last clearing. */
@@ -58,6 +63,7 @@ typedef struct {
     uint8_t asked[BUCKETS]; /* By inode; see `statuses.c`. A clash may make a task run again. */
     uint64_t has_asked;
     Changed changed[CHANGED_SLOTS / CHANGED_WAYS][CHANGED_WAYS]; /* They outlast a call, as trees do. */
+    uint32_t has_copies, alterations, unsent[UNSENT_SLOTS]; /* The last are entries' offsets. */
 } Table;
 
 static Table *table;
@@ -134,6 +140,23 @@ void note_writer(const char *name) {
         note_quietly(BY_CALL, name);
 }
 
+/* A task with several machines has a copy of the table on each; see `tessel.worker.ranks.replica`.
+ * A process goes on only once all of them have its change, so whoever it tells next finds that. */
+static void await_copies(Entry *entry, bool is_changed) {
+    uint32_t offset = (char *)entry - (char *)table, at = 0;
+    int error = errno;
+    if (is_changed) {
+        while (!__sync_bool_compare_and_swap(&table->unsent[at], 0, offset))
+            at = (at + 1) % UNSENT_SLOTS;
+        __atomic_add_fetch(&table->alterations, 1, __ATOMIC_ACQ_REL);
+        KERNEL(futex, &table->alterations, FUTEX_WAKE, 1);
+    }
+    for (at = 0; at < UNSENT_SLOTS; at++)
+        while (__atomic_load_n(&table->unsent[at], __ATOMIC_ACQUIRE) == offset)
+            KERNEL(futex, &table->unsent[at], FUTEX_WAIT, offset);
+    errno = error;
+}
+
 /* The first status that is `found` stays. */
 void add_flags(const char *name, unsigned flags, const struct stat *found) {
     Entry *entry = find_or_add(name);
@@ -153,6 +176,8 @@ void add_flags(const char *name, unsigned flags, const struct stat *found) {
         table->polls++;
     bool is_news = flags & (APPENDED | STOOD_IN | REOPENED) || (flags & USES && !(before & DECLARED));
     SET(table->state, is_news ? TOUCHED | NOTED : TOUCHED);
+    if (table->has_copies && flags & ALTERING)
+        await_copies(entry, flags & ALTERING & ~before);
 }
 
 /* Notes what the disk had in a folder, as an entry with no flags: "/a/b//the/folder". `names` has
@@ -427,6 +452,77 @@ int tessel_view_opening(const char *name) {
     strncpy(text + 1, name, PATH_MAX - 1);
     Entry *entry = search(table->chains[bucket_of(text)], text);
     return entry ? (char *)entry - (char *)table : 0;
+}
+
+/* What copies of a table exchange, beside their entries. */
+typedef struct {
+    uint32_t state, outings, is_in_turn, usual, sorts_names;
+    int32_t fault, wants;
+    uint8_t asked[BUCKETS];
+} Summary;
+
+const unsigned tessel_view_summary_bytes = sizeof(Summary);
+
+void tessel_view_summarize(Summary *summary) {
+    *summary = (Summary){table->state,       table->outings, table->is_in_turn, table->usual,
+                         table->sorts_names, table->fault,   table->wants};
+    memcpy(summary->asked, table->asked, BUCKETS);
+}
+
+void tessel_view_merge_summary(const Summary *other) {
+    SET(table->state, other->state);
+    SET(table->outings, other->outings);
+    table->is_in_turn = other->is_in_turn;
+    table->usual = other->usual;
+    table->sorts_names = other->sorts_names;
+    if (other->fault)
+        note_fault(other->fault);
+    count_wants(other->wants);
+    for (unsigned at = 0; at < BUCKETS; at++)
+        if (other->asked[at]) {
+            table->has_asked = true;
+            SET(table->asked[at], other->asked[at]);
+        }
+}
+
+/* Adds an entry of another copy. Of an event's counts, the greater stays. */
+void tessel_view_merge(const Entry *other) {
+    Entry *entry = find_or_add(other->name);
+    if (!entry)
+        return;
+    unsigned before = SET(entry->flags, other->flags);
+    if (other->flags ? other->flags & FOUND & ~before : other->size >= entry->size)
+        memcpy(&entry->mode, &other->mode, sizeof(Entry) - __builtin_offsetof(Entry, mode));
+}
+
+void tessel_view_set_copies(bool has_any) { table->has_copies = has_any; }
+
+/* Waits until a process does in `await_copies`. Returns its entry's offset, and sets its slot. */
+uint32_t tessel_view_await_unsent(uint32_t *slot) {
+    for (;;) {
+        uint32_t seen = __atomic_load_n(&table->alterations, __ATOMIC_ACQUIRE);
+        for (unsigned tried = 0; tried < UNSENT_SLOTS; tried++) {
+            *slot = (*slot + 1) % UNSENT_SLOTS;
+            uint32_t offset = __atomic_load_n(&table->unsent[*slot], __ATOMIC_ACQUIRE);
+            if (offset)
+                return offset;
+        }
+        KERNEL(futex, &table->alterations, FUTEX_WAIT, seen);
+    }
+}
+
+void tessel_view_sent(uint32_t slot) {
+    __atomic_store_n(&table->unsent[slot], 0, __ATOMIC_RELEASE);
+    KERNEL(futex, &table->unsent[slot], FUTEX_WAKE, INT_MAX);
+}
+
+/* An entry that a process is still making is in no chain. */
+void tessel_view_each_offset(bool are_lasting, void (*visit)(uint32_t offset)) {
+    for (unsigned bucket = 0; bucket < BUCKETS; bucket++) {
+        uint32_t *head = (are_lasting ? table->lasting : table->chains) + bucket;
+        for (uint32_t at = __atomic_load_n(head, __ATOMIC_ACQUIRE); at; at = ENTRY(at)->next)
+            visit(at);
+    }
 }
 
 int tessel_view_has_asked(void) { return table->has_asked; }

@@ -21,8 +21,10 @@ from tessel.protocol import nodes as wire
 from tessel.protocol.framing import Address, Message
 from tessel.protocol.nodes import Cause, Extent, Ran, Returned, Usage
 from tessel.protocol.offers import ORPHANS_PIPE, WORTH_KEEPING_SECONDS, Adopt, Decline
+from tessel.protocol.template import Assist, Lead, Role
 from tessel.protocol.work import (
     GIVE_UP,
+    Contact,
     Corrupt,
     Define,
     Feed,
@@ -53,6 +55,7 @@ class Workers(Pool, Protocol):
 
     def define(self, definition: Define) -> None: ...
     def start(self, unit: int, kind: Kind, work: Work) -> None: ...
+    def engage(self, unit: int, role: Role) -> None: ...
     def feed(self, unit: int, feed: Feed) -> None: ...
     def on_shown(self, pipe: int) -> None: ...
 
@@ -84,6 +87,7 @@ class Session:
         self._bookings: dict[int, Booking] = {}
         self._attempts: dict[int, Attempt] = {}  # Of those units.
         self._half_ready: set[int] = set()  # Those with a team that lack inputs or a Reserve.
+        self._contacts: dict[int, list[Contact]] = {}  # From those Reserves.
         self._reserved: dict[int, Booking] = {}  # For other nodes' units.
         # By first extent: stored outcomes that are worth offering, with when they began.
         self._unrecorded: dict[Extent, tuple[Attempt, Outcome, list[Extent], float]] = {}
@@ -105,8 +109,8 @@ class Session:
                 for run, attempt in self._bundles.unpack(whole):
                     self._attempts[run.unit] = attempt
                     self._book(run)
-            case wire.Reserve(unit):
-                self._reserve(unit)
+            case wire.Reserve():
+                self._reserve(message)
             case wire.Free():
                 self.data.free(message)
                 for extent in message.extents if self._unrecorded else ():
@@ -152,6 +156,10 @@ class Session:
     def on_worker(self, unit: int, news: News) -> None:
         if self._has_ended:
             self._orphans.on_worker(self._workers, unit, news)
+            return
+        if unit in self._reserved:
+            self._cancel([unit])
+            self.line.send(news)
             return
         booking, attempt = self._bookings[unit], self._attempts[unit]
         if isinstance(news, Finished) and news.outcome.continuing:
@@ -212,8 +220,8 @@ class Session:
                 orphans.take_running(self._attempts[unit], self._workers, unit, booking)
             else:
                 self._end_unit(unit)
-        for booking in self._reserved.values():
-            self._cores.release(booking)
+        for unit in list(self._reserved):
+            self._end_reservation(unit)
         for attempt, finished in self._bundles.close():
             orphans.take_finished(attempt, finished, self._began(finished.outcome))
         for kept in self._unrecorded.values():
@@ -258,13 +266,21 @@ class Session:
         else:
             self._return(Returned(unit, Cause.NO_INPUT, missing=missing[0]))
 
-    def _reserve(self, unit: int) -> None:
+    def _reserve(self, order: wire.Reserve) -> None:
+        unit, cores = order.unit, self._cores
         if unit in self._bookings:
+            self._contacts[unit] = order.contacts
             self._enqueue(self._bookings[unit])
             return
-        cores, nothing = self._cores, wire.Run(unit, 0, [], b"", urgent=False)
+        nothing = wire.Run(unit, order.kind, [], b"", urgent=False)
         self._reserved[unit] = Booking(nothing, cores.cores, cores.memory)
         cores.enqueue(self._tenant, self._reserved[unit])
+
+    def _end_reservation(self, unit: int) -> None:
+        booking = self._reserved.pop(unit)
+        if booking.started and self._kinds[booking.run.kind].nodes > 1:
+            self._workers.kill(unit)
+        self._cores.release(booking)
 
     def _enqueue(self, booking: Booking) -> None:
         if booking.run.team and booking.run.unit not in self._half_ready:
@@ -274,19 +290,31 @@ class Session:
 
     def _needs_team(self, run: wire.Run) -> bool:
         """Whether it uses more of the other nodes than their cores, which it can share."""
-        return bool(run.team and run.team.devices and self._kinds[run.kind].gpus)
+        kind = self._kinds[run.kind]
+        return kind.nodes > 1 or bool(run.team and run.team.devices and kind.gpus)
+
+    def _devices(self, booking: Booking) -> list[str] | None:
+        kind, team = self._kinds[booking.run.kind], booking.run.team
+        if kind.gpus is None:
+            return None
+        return (
+            booking.devices or [*self._cores.devices, *(team.devices if team else ())][: kind.gpus]
+        )
 
     def _start(self, booking: Booking) -> None:
         run, locate = booking.run, self.data.transfers.locate
+        kind, devices = self._kinds[run.kind], self._devices(booking)
         if run.unit in self._reserved:
-            self.line.send(wire.Reserved(run.unit))
+            if kind.nodes > 1:
+                self._workers.engage(run.unit, Assist(self._address[0], devices))
+            else:
+                self.line.send(wire.Reserved(run.unit, []))
             return
-        kind = self._kinds[run.kind]
         work = Work.of(run.body, (locate(want.extent) for want in run.inputs))
-        work.trial, work.wants_new_worker = run.trial, run.wants_new_worker
-        if kind.gpus is not None:
-            devices = [*self._cores.devices, *run.team.devices] if run.team else booking.devices
-            work.devices = devices[: kind.gpus]
+        work.devices = devices
+        if run.team and kind.nodes > 1:
+            attempt = self.attach.epoch, run.team.task, run.unit
+            self._workers.engage(run.unit, Lead(self.attach.job, attempt, self._contacts[run.unit]))
         self._workers.start(run.unit, kind, work)
         if run.crew:
             self.feeds.started(run.unit)
@@ -333,7 +361,7 @@ class Session:
         for unit in filter(self._bookings.__contains__, units):
             self._end_unit(unit)
         for unit in filter(self._reserved.__contains__, units):
-            self._cores.release(self._reserved.pop(unit))
+            self._end_reservation(unit)
         self._orphans.cancel(units)
         self._cores.fill()
         self._spare.fill()
@@ -347,6 +375,7 @@ class Session:
         self.feeds.ended(unit)
         del self._attempts[unit]
         self._half_ready.discard(unit)
+        self._contacts.pop(unit, None)
         booking = self._bookings.pop(unit)
         (self._spare if booking.run.is_beside else self._cores).release(booking)
 

@@ -30,8 +30,20 @@ from tessel.node.stopwatch import Sampler, Stopwatch
 from tessel.protocol import template
 from tessel.protocol.files import Late, LateWrite
 from tessel.protocol.framing import Message
-from tessel.protocol.nodes import Cause, Returned, Unfit
-from tessel.protocol.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Trial, Work
+from tessel.protocol.nodes import Cause, Reserved, Returned, Unfit
+from tessel.protocol.work import (
+    Corrupt,
+    Define,
+    Feed,
+    Finished,
+    Full,
+    Kind,
+    Listening,
+    Spent,
+    Trial,
+    Unshared,
+    Work,
+)
 from tessel.store.parts import remove_files
 from tessel.system import gauge
 from tessel.system.removal import discard_folder
@@ -41,7 +53,7 @@ _IDLE_SECONDS = 60.0
 _MEMORY_POLL_SECONDS, _MEMORY_POLL_SHARE = 0.1, 0.1  # The most of the node's time that it takes.
 _WARM_SECONDS = 0.1  # By then, a job has given up its claims on the nodes that it won't use.
 _File = socket.socket | BinaryIO
-_News = Feed | Spent | LateWrite | Finished | Corrupt | Full
+_News = Feed | Spent | LateWrite | Finished | Corrupt | Full | Listening | Unshared
 _FEW_IDLE = 4  # With more, a new worker takes the place of one.
 _SIGNAL_NAMES = {number.value: number.name for number in signal.Signals}
 
@@ -117,17 +129,22 @@ class WorkerPool:
     def define(self, definition: Define) -> None:
         self._definitions.append(definition)
 
-    def start(self, unit: int, kind: Kind, work: Work) -> None:
+    def engage(self, unit: int, role: template.Role, idle: _Worker | None = None) -> None:
+        """Set a worker apart for a unit."""
         try:
-            worker = self._choose(work)
+            worker = idle or self._fork(role)
         except OSError as error:
-            worker = self._by_unit[unit] = _Worker(-1, unit=unit)
+            worker = _Worker(-1)
             self._loop.call_soon(self._lose, worker, Cause.FULL, f"cannot start a worker: {error}")
-            return
-        worker.unit, worker.kind, worker.devices = unit, kind, work.devices
-        worker.is_spent = bool(work.devices)  # Only its end frees all that it has on them.
+        self._by_unit[unit], worker.unit, worker.is_spent = worker, unit, role is not None
+
+    def start(self, unit: int, kind: Kind, work: Work) -> None:
+        if unit not in self._by_unit:
+            self.engage(unit, None, self._choose(work))
+        worker = self._by_unit[unit]
+        worker.kind, worker.devices = kind, work.devices
+        worker.is_spent |= bool(work.devices)  # Only its end frees all that it has on them.
         helpers = helpers_bytes(worker.pid) if kind.memory and worker.pid else 0
-        self._by_unit[unit] = worker
         for definition in self._definitions[worker.defined :]:
             worker.send(definition)
         worker.defined = len(self._definitions)
@@ -141,7 +158,8 @@ class WorkerPool:
         self._by_unit[unit].send(feed)
 
     def kill(self, unit: int) -> None:
-        self._end(self._by_unit[unit])
+        if worker := self._by_unit.get(unit):
+            self._end(worker)
 
     def on_shown(self, pipe: int) -> None:
         self._pipes[pipe].on_shown()
@@ -164,7 +182,8 @@ class WorkerPool:
         for pipe in self._pipes:
             pipe.abandon()
 
-    def _choose(self, work: Work) -> _Worker:
+    def _choose(self, work: Work) -> _Worker | None:
+        """Return None if it needs a new one."""
         if work.trial is Trial.AFTER_OTHERS and self._kept:
             kept, self._kept = self._kept, None
             return kept
@@ -173,7 +192,7 @@ class WorkerPool:
                 return self._idle.pop(at)
         if len(self._idle) > _FEW_IDLE and not work.trial:
             self._end(self._idle[0])
-        return self._fork()
+        return None
 
     def _warm(self) -> None:
         """Load the job's imports, which can take seconds, before its work spreads to this node."""
@@ -181,7 +200,7 @@ class WorkerPool:
             with contextlib.suppress(OSError):  # The first unit will meet it again, and report it.
                 self._start_template()
 
-    def _fork(self) -> _Worker:
+    def _fork(self, role: template.Role) -> _Worker:
         if not self._control:
             self._start_template()
         worker, pipe = _Worker(next(self._numbers)), self._pipes[-1]
@@ -190,7 +209,7 @@ class WorkerPool:
         worker.gauge_file, worker.oom_kills = gauge.create(), count_oom_kills()
         their_gauge = open(os.dup(worker.gauge_file.fileno()), "rb", buffering=0)  # noqa: SIM115
         ours, theirs = socket.socketpair()
-        self._order(template.Fork(worker.number), theirs, their_gauge)
+        self._order(template.Fork(worker.number, role), theirs, their_gauge)
 
         def opened(connection: Connection) -> None:
             worker.connection = connection
@@ -306,6 +325,12 @@ class WorkerPool:
             return
         if isinstance(news, Feed):
             self._session.on_feed(unit, news)
+            return
+        if isinstance(news, Listening):
+            self._session.line.send(Reserved(unit, [news.contact]))
+            return
+        if isinstance(news, Unshared):
+            self._lose(worker, Cause.UNSHARED, news.reason)
             return
         if not (isinstance(news, Finished) and news.outcome.continuing):
             self._vacate(worker)

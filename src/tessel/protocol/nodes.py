@@ -8,7 +8,7 @@ from tessel.protocol.files import LateWrite, Loan
 from tessel.protocol.framing import Address, Message, Record
 from tessel.protocol.offers import Adopt, Decline, Lapsed, Offer
 from tessel.protocol.peeks import Find, Layer, Tail
-from tessel.protocol.work import Define, Outcome, Setup, Trial
+from tessel.protocol.work import Contact, Define, Outcome, Setup, Trial
 
 
 class Extent(msgspec.Struct, array_like=True, gc=False, frozen=True):
@@ -116,6 +116,7 @@ class Team(Record):
     """The other nodes of a unit that takes several whole ones. See `core/teams.py`."""
 
     devices: list[str]  #: Theirs that its worker can use too.
+    task: int  #: The unit's first.
 
 
 class Run(Message):
@@ -141,6 +142,8 @@ class Reserve(Message):
     """Queue for the whole node. If the unit is another node's, keep it until a Cancel."""
 
     unit: int
+    kind: int
+    contacts: list[Contact]  #: For the unit's own node: those of all the others.
 
 
 class Cancel(Message):
@@ -322,6 +325,7 @@ class Reserved(Message):
     """The whole node is now kept for another node's unit."""
 
     unit: int
+    contacts: list[Contact]  #: One, if the unit may start ranks here.
 
 
 class Split(Message):
@@ -340,6 +344,7 @@ class Cause(Enum):
     KILLED = 3  #: Something outside killed the worker, or it could not start.
     CRASHED = 4  #: The task ended its process, or broke its own limits.
     FELLED = 5  #: It died in a way that the task may have caused, such as for lack of memory.
+    UNSHARED = 6  #: Its nodes share no file system.
 
 
 class Returned(Message):

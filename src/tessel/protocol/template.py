@@ -5,6 +5,7 @@ import signal
 import msgspec
 
 from tessel.protocol.framing import Message
+from tessel.protocol.work import Contact
 
 MAX_PACKET_BYTES = 2**16
 BROKEN_STATUS = 70  #: A worker exits with this after an error in its own code.
@@ -15,10 +16,29 @@ OUTSIDE_SIGNALS = (
 )
 
 
+class Lead(Message):
+    """The role of a worker whose task has several nodes. See `tessel.worker.ranks`."""
+
+    job: str
+    attempt: tuple[int, int, int]  #: The epoch, the task and the unit.
+    contacts: list[Contact]
+
+
+class Assist(Message):
+    """The role of a worker on each of that task's other nodes."""
+
+    host: str  #: To listen on.
+    devices: list[str] | None
+
+
+Role = Lead | Assist | None
+
+
 class Fork(Message):
     """Start a worker. Its socket and its gauge come with the packet."""
 
     worker: int
+    role: Role = None
 
 
 class Kill(Message):

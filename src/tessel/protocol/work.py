@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from tessel.protocol.framing import Message, Record
+from tessel.protocol.framing import Address, Message, Record
 
 #: A version up to this size shares one extent with its unit's other small ones, and may travel
 #: inside messages.
@@ -75,10 +75,11 @@ class Kind(Record):
     environment: int = 0  #: The master adds a digest of the variables that count.
     gpus: int | None = None  #: With None, it claims none and sees all that its node does.
     duration: float = 0.0  #: The seconds that the user expects a call to take, or 0.
+    nodes: int = 0  #: How many whole ones a call takes. Its other claims are then for each.
 
     @property
     def size(self) -> "Size":
-        return Size(self.cores, self.memory, self.gpus or 0)
+        return Size(self.cores, self.memory, self.gpus or 0, self.nodes)
 
 
 class Size(NamedTuple):
@@ -87,6 +88,7 @@ class Size(NamedTuple):
     cores: int = 1
     memory: int = 0
     gpus: int = 0
+    nodes: int = 0
 
     def holds(self, other: "Size") -> bool:
         return self.cores >= other.cores and self.memory >= other.memory and self.gpus >= other.gpus
@@ -282,6 +284,25 @@ class Finished(Message):
 
 class Spent(Message):
     """Worker to node, before a unit's last news: a task has left state that no other may find."""
+
+
+class Contact(Record):
+    """How to reach a worker that starts ranks for another node's task."""
+
+    address: Address
+    key: bytes
+
+
+class Listening(Message):
+    """Such a worker to its node."""
+
+    contact: Contact
+
+
+class Unshared(Message):
+    """Worker to node: a task's nodes have no folder in common, so it has not started."""
+
+    reason: str
 
 
 class Corrupt(Message):

@@ -42,7 +42,7 @@ def map(function: Callable[..., T], /, *iterables: Iterable[Any]) -> list[T]:
 
 
 def mpirun(ranks: int) -> list[str]:
-    """Return the words that start an MPI program on this task's own cores.
+    """Return the words that start an MPI program on this task's own cores and nodes.
 
     Use them as in `subprocess.run([*tessel.mpirun(8), "./model"])`. The ranks share the task's
     threads evenly.

@@ -7,7 +7,13 @@ from typing import Any, NamedTuple
 
 from tessel.protocol.sizes import parse_size
 
-_LIMITS = {"cores": (1, 1024), "gpus": (0, 64), "retries": (0, 10**6), "returns": (0, 10**6)}
+_LIMITS = {
+    "cores": (1, 1024),
+    "gpus": (0, 64),
+    "nodes": (1, 256),
+    "retries": (0, 10**6),
+    "returns": (0, 10**6),
+}
 _MAX_MEMORY = 64 * 10**12
 _UNITS = {"d": 86400, "h": 3600, "m": 60, "s": 1}
 _WITH_UNITS = re.compile("".join(rf"(?:(\d+(?:\.\d+)?) ?{unit} ?)?" for unit in _UNITS))
@@ -22,6 +28,7 @@ class Options(NamedTuple):
     returns: int | None = None
     gpus: int | None = None
     duration: float = 0.0
+    nodes: int = 0
 
 
 _DEFAULTS = Options()

@@ -85,6 +85,7 @@ def task(
     retries: int = 0,
     returns: int | None = None,
     gpus: int | None = None,
+    nodes: int | None = None,
     duration: float | str | datetime.timedelta | None = None,
 ) -> Callable[[Function], Function]: ...
 def task(function: Any = None, /, **given: Any) -> Any:
@@ -94,6 +95,7 @@ def task(function: Any = None, /, **given: Any) -> Any:
     as "8GB"), `timeout` how many seconds it may take, and `retries` how often it is run again after
     it raises or crashes. With `returns=n`, a call gives n futures, one for each item of its result.
     `gpus` is how many devices it has to itself, and `duration` how long it is expected to take.
+    With `nodes=n` it takes n whole nodes, each with those resources, for `tessel.mpirun`.
 
     `f.options(cores=8)(x)` changes any of these for one call.
     """

@@ -6,6 +6,7 @@ import errno
 import mmap
 import os
 import resource
+import shutil
 import tempfile
 import weakref
 from collections.abc import Iterable, Sequence
@@ -58,10 +59,10 @@ def spool_part(buffers: Iterable[Buffer], folder: str) -> Part:
 
 
 def move_to_part(path: str, folder: str) -> Part:
-    """Move a large file into `folder`, which is on the same file system."""
+    """Move a large file into `folder`."""
     # A new name: renaming over an existing file makes ext4 write the data out there and then.
     target = f"{folder}/{os.urandom(16).hex()}"
-    os.rename(path, target)
+    shutil.move(path, target)
     os.chmod(target, 0o600)
     size = os.path.getsize(target)
     return Part(size, checksum(read_private(target, 0, size)), path=target)

@@ -25,6 +25,8 @@ _libc = ctypes.CDLL(None)
 
 #: By name: what an item was before it changed or was written to, or None if it is new.
 Changes = dict[str, Item | None]
+#: False where other machines write too, of which inotify knows nothing.
+can_watch = True
 
 
 class Census:
@@ -44,8 +46,8 @@ class Census:
     def watch(self, path: str) -> None:
         """Hear of whatever is done from now on to the folders that are known."""
         self._root = _identity(path)
-        self.is_watched = "" in self.items and S_ISDIR(self.items[""][1])
-        self.is_watched &= all(
+        self.is_watched = can_watch and "" in self.items and S_ISDIR(self.items[""][1])
+        self.is_watched = self.is_watched and all(
             _watches.add(path + name, self, name)
             for name, item in self.items.items()
             if S_ISDIR(item[1])

@@ -75,6 +75,10 @@ class Grant(NamedTuple):
 
 
 grant: Grant | None = None  #: The running task's.
+#: If that has several nodes: the host name of each, with its own first.
+hosts: list[str] = []
+#: A program that does for those what ssh would, if any is another machine.
+agent = ""
 
 
 def for_task(environment: Mapping[str, str], cores: int) -> dict[str, str]:

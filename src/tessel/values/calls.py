@@ -125,7 +125,7 @@ class Packer:
         if key not in self._kinds:
             limits = options.cores, options.memory, options.timeout, options.retries
             kind = Kind(name, digest, code, *limits, is_pure=name in _PURE)
-            kind.gpus, kind.duration = options.gpus, options.duration
+            kind.gpus, kind.nodes, kind.duration = options.gpus, options.nodes, options.duration
             self._kinds[key] = self.link.define(kind)
         return self._kinds[key]
 

@@ -35,6 +35,7 @@ class Options:
     retries: int = 0
     gpus: int | None = None
     duration: float = 0.0
+    nodes: int = 0
 
 
 #: Given a name, digest, code and options, it returns the number of a kind.
@@ -175,7 +176,8 @@ class Program:
         # Exporting one thread gives the job's workers the environment that they have anyway.
         chosen = sorted(threads.chosen_in(os.environ).items()) if options.cores > 1 else []
         devices = [] if options.gpus is None else ["gpus", options.gpus]
-        digest = codec.checksum(codec.dumps((*meaning, *filter(None, [chosen, devices]))))
+        nodes = ["nodes", options.nodes] if options.nodes > 1 else []
+        digest = codec.checksum(codec.dumps((*meaning, *filter(None, [chosen, devices, nodes]))))
         return self._define_kind(self.name, digest, code.dump(), options)
 
 

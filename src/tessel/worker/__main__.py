@@ -27,6 +27,7 @@ from tessel.worker.executor import prepare
 from tessel.worker.files.faults import is_full
 from tessel.worker.files.read_once import noting_imports
 from tessel.worker.process import Worker
+from tessel.worker.ranks import traces
 
 
 class Template:
@@ -34,6 +35,7 @@ class Template:
         self._node, self._folder, self._pid = node, folder, os.getpid()
         self._workers: dict[int, int] = {}  # Process ids, by worker.
         self._dismissed: set[int] = set()  # The node has no more use for their files.
+        self._with_ranks: set[int] = set()  # Process ids.
         self._wake, self._waker = socket.socketpair()
         self._waker.setblocking(False)
 
@@ -59,13 +61,17 @@ class Template:
                 _kill_group(pid)
             for pid in self._workers.values():
                 os.waitpid(pid, 0)
+            for pid in self._with_ranks:
+                traces.end_programs(pid)
+            traces.remove_folders(self._folder / "*")
 
     def _obey(self) -> bool:
         packet, descriptors, _, _ = socket.recv_fds(self._node, wire.MAX_PACKET_BYTES, 2)
         match wire.decode_order(packet) if packet else None:
-            case wire.Fork(worker):
-                pid = os.fork() or self._become_worker(worker, *descriptors)
+            case wire.Fork(worker, role):
+                pid = os.fork() or self._become_worker(worker, role, *descriptors)
                 os.setpgid(pid, pid)
+                self._with_ranks.update([pid] if role else ())
                 for descriptor in descriptors:
                     os.close(descriptor)
                 self._workers[worker] = pid
@@ -74,28 +80,35 @@ class Template:
                 _kill_group(self._workers[worker])
                 self._dismissed.add(worker)
             case wire.Kill(worker):
-                discard_folder(self._folder / str(worker))
+                self._discard(worker)
         return bool(packet)
+
+    def _discard(self, worker: int) -> None:
+        traces.remove_folders(self._folder / str(worker))
+        discard_folder(self._folder / str(worker))
 
     def _reap(self) -> None:
         workers = {pid: worker for worker, pid in self._workers.items()}
         for pid, status in _ended_children():
             if (worker := workers.get(pid)) is not None:
                 _kill_group(pid)
+                if pid in self._with_ranks:
+                    self._with_ranks.remove(pid)
+                    traces.end_programs(pid)
                 del self._workers[worker]
                 code = os.waitstatus_to_exitcode(status)
                 news = wire.Exited(worker, code, code == -signal.SIGBUS and self._is_disk_full())
                 self._node.send(wire.encode(news))
                 if worker in self._dismissed:
                     self._dismissed.remove(worker)
-                    discard_folder(self._folder / str(worker))
+                    self._discard(worker)
 
     def _is_disk_full(self) -> bool:
         with contextlib.suppress(OSError):
             return is_full(str(self._folder))
         return False
 
-    def _become_worker(self, worker: int, descriptor: int, gauge: int) -> NoReturn:
+    def _become_worker(self, worker: int, role: wire.Role, descriptor: int, gauge: int) -> NoReturn:
         try:
             die_with(self._pid)
             os.setpgid(0, 0)
@@ -106,7 +119,15 @@ class Template:
                 sock.close()
             folder = self._folder / str(worker)
             node = socket.socket(fileno=descriptor)
-            Worker(node, Gauge(gauge), folder, self._folder).serve()
+            if role is None:
+                Worker(node, Gauge(gauge), folder, self._folder).serve()
+            else:  # Other workers do without these, which import `multiprocessing`.
+                from tessel.worker.ranks import assistant, leader
+
+                if isinstance(role, wire.Lead):
+                    leader.serve(node, Gauge(gauge), role, folder)
+                else:
+                    assistant.serve(node, role, folder)
         except ConnectionError:
             pass  # The node has cancelled the unit, and hung up just before it kills us.
         except BaseException:

@@ -56,6 +56,7 @@ from tessel.worker.arguments import Arguments, JoinedArguments
 from tessel.worker.defaults import Defaults
 from tessel.worker.files.read_once import READ_ONCE, orders_for
 from tessel.worker.files.sandbox import Sandbox
+from tessel.worker.files.view import View
 from tessel.worker.nans import HandedNans
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
@@ -110,6 +111,11 @@ class Executor:
         self._variables, self.private = self._residue.variables, self._residue.private
         self._guest.on_state = self._variables.enter
         self._stragglers = Stragglers(self._view, self._sandbox.is_declared_output)
+        self.after_task: Callable[[], None] | None = None  #: And after all of its programs.
+
+    @property
+    def view(self) -> View:
+        return self._view
 
     @property
     def is_spent(self) -> bool:
@@ -418,6 +424,8 @@ class Executor:
             if may_have_started:
                 with self._view.table:
                     self._stragglers.await_programs(program.name)
+                    if self.after_task:
+                        self.after_task()
             if is_followed or _libraries or self._residue.entries.has_any:
                 self._residue.after_task(program)
             if not self._guest.is_untouched():

@@ -87,7 +87,7 @@ class Private:
             self.sample = sample
         if not may_repeat or READ_ONCE.has_helpers or _has_gone_outside():
             return None
-        if allocation.own_devices:  # No worker can run both this call and others.
+        if allocation.own_devices or allocation.hosts:  # No worker can run both it and others.
             return None
         self.is_kept |= call.ticket == self._in_turn and not (sample.first or is_spent)
         sample.is_kept = self.is_kept

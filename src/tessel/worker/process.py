@@ -11,6 +11,7 @@ import socket
 import sys
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -71,12 +72,14 @@ class Worker:
         self._channel = Channel(node, Define | Work | Feed)
         self._messages = iter(self._channel)
         spawning.watch()
-        self._executor = Executor(folder, gauge)
+        self.executor = Executor(folder, gauge)
         self._screen_interrupts = ctypes.PyDLL(LIBRARY).tessel_screen_interrupts
         _audit.install(partial(_on_event, gauge))
         for event in *_SENDING, "exec":
             _audit.want(event)
         self._outbox = str(outbox)
+        self.more_devices: list[str] = []  #: Those of its task's other nodes on this machine.
+        self.after_unit: Callable[[], None] | None = None  #: And before its node hears of that.
         LATE_WRITES.send = self._send
         self._lock = threading.Lock()
         self._watched: _Unit | None = None
@@ -87,7 +90,7 @@ class Worker:
         self._screen_interrupts()
         for message in self._messages:
             if isinstance(message, Define):
-                self._executor.define(message.number, message.kind)
+                self.executor.define(message.number, message.kind)
             elif isinstance(message, Work):  # A Feed here has come too late.
                 with LATE_WRITES:
                     news = self._run(message)
@@ -95,8 +98,11 @@ class Worker:
                 # A killed shell's programs may live on, and must not meet the next attempt's files.
                 is_doubtful = isinstance(news, Finished) and news.outcome.is_doubtful
                 READ_ONCE.review()
-                is_spent = self._executor.is_spent or READ_ONCE.is_spent
-                is_spent &= not self._executor.private.must_last
+                is_spent = self.executor.is_spent or READ_ONCE.is_spent
+                is_spent &= not self.executor.private.must_last
+                if self.after_unit:
+                    with self.executor.view.table:
+                        self.after_unit()
                 with self._lock:
                     self._channel.send(*[Spent()] * (is_spent or is_doubtful), news)
 
@@ -107,7 +113,8 @@ class Worker:
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)
         if work.devices is not None and not allocation.own_devices:
-            allocation.own_devices.update(devices.showing(origin.environment, work.devices))
+            own = work.devices + self.more_devices
+            allocation.own_devices.update(devices.showing(origin.environment, own))
             os.environ.update(allocation.own_devices)
         lane = body.lane and LaneOutputs(self._outbox, body, body.lane)
         unit = _Unit(body, lane or Outputs(self._outbox))
@@ -131,7 +138,7 @@ class Worker:
         inputs = Inputs(body, work.extents)
         try:
             try:
-                seconds, failed = self._executor.run(body, inputs, unit.outputs, may_start)
+                seconds, failed = self.executor.run(body, inputs, unit.outputs, may_start)
             finally:
                 inputs.unpin()
                 with self._lock:
@@ -148,7 +155,7 @@ class Worker:
         del seconds[: unit.handed_over]
         busy = time.monotonic() - unit.began
         outcome = Outcome(len(seconds), failed, 0, stored, seconds, busy)
-        outcome.is_kept, sample = self._executor.private.is_kept, self._executor.private.sample
+        outcome.is_kept, sample = self.executor.private.is_kept, self.executor.private.sample
         outcome.sample = residue.encode(sample) if sample else b""
         return _finished(unit, outcome, parts)
 

@@ -143,6 +143,16 @@ class Table:
         rows = (row for row in self._rows() if row[0].startswith(event + "/"))
         return {text[1:]: status[1] for text, _, status in rows}
 
+    def raw_entry(self, at: int) -> bytes:
+        return self._memory[at : at + _ENTRY.unpack_from(self._memory, at)[0]]
+
+    def raw_entries(self, *, are_lasting: bool) -> list[bytes]:
+        """Return those that are whole, as the library has them, in the order of their making."""
+        offsets: list[int] = []
+        visit = ctypes.PYFUNCTYPE(None, ctypes.c_uint32)(offsets.append)
+        self._library.tessel_view_each_offset(are_lasting, visit)
+        return list(map(self.raw_entry, sorted(offsets)))
+
     def _all(self) -> Iterator[tuple[str, Entry]]:
         for name, flags, status in self._rows():
             yield name, Entry(flags, Found(*status) if status[0] else None)
