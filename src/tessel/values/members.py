@@ -84,9 +84,7 @@ def _open_parts(value: Any) -> list[Any]:
     """Return those that are not copied on a write. `ds[name]` has the dataset's own variable."""
     cls = type(value)
     if _library[cls] == "pandas" and hasattr(cls, "mgr_locs"):  # A block.
-        is_plain = type(values := value.values) is np.ndarray and not values.dtype.hasobject
-        is_arrows = hasattr(type(values), "_box_pa")
-        return [values] if (is_plain or is_arrows) and not value.refs.has_reference() else []
+        return [] if value.refs.has_reference() else [value.values, *parts_of(value.values)]
     if _library[cls] == "pandas" and hasattr(cls, "iloc"):
         return [value.attrs, *_inside(value.attrs), *value.axes]  # Axes are renamed in place.
     if _library[cls] != "xarray" or cls.__name__ not in ("Variable", "Dataset"):

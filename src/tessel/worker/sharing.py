@@ -278,6 +278,15 @@ class Sharing:
                 self._follow(where, decoded_identities(group, objects) | column_arrays(objects))
             elif trail is not None:
                 self._follow_trail(where, trail, is_written=is_written)
+        if "pandas" in sys.modules and self._followed:
+            self._watch_arrays_behind_frames()
+
+    def _watch_arrays_behind_frames(self) -> None:
+        sources = [*self._followed.values()]
+        if columns := column_arrays([source.instance for source in sources]):
+            others = [source for at, source in enumerate(sources) if at not in columns]
+            for source, _, _ in _meetings(others, columns, all_overlaps=True):
+                self._raw_uses.before_raw_write(source.instance)
 
     def finish(
         self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]

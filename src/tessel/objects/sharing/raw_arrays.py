@@ -132,6 +132,8 @@ def _wrap(pandas: Any) -> None:
     replace(np.ndarray, "setflags", _unlocking)
     for name in "external_values", "array_values":
         replace(pandas.core.internals.SingleBlockManager, name, _handing_out)
+    for name in "to_numpy", "__array__":
+        setattr(pandas.Series, name, _converting(getattr(pandas.Series, name)))
     classes = [pandas.api.extensions.ExtensionArray]
     for cls in classes:
         classes += (each for each in cls.__subclasses__() if each not in classes)
@@ -185,15 +187,27 @@ def _hand_out(block: Any, *, is_open: bool) -> None:
 
 
 def _setting(usual: Any) -> Any:
-    @functools.wraps(usual)
     def set_item(column: Any, key: Any, value: Any) -> None:
         if listener and _package(sys._getframe(1)) != "pandas":
             listener.before_raw_write(column)
         usual(column, key, value)
 
-    # pandas blames a warning on the first line outside its own files.
-    set_item.__code__ = set_item.__code__.replace(co_filename=usual.__code__.co_filename)  # type: ignore[attr-defined]
-    return set_item
+    return _disguised(set_item, usual)
+
+
+def _converting(usual: Any) -> Any:
+    def convert(series: Any, /, *args: Any, **kwargs: Any) -> Any:
+        if _package(sys._getframe(1)) not in ("tessel", "pandas"):
+            _hand_out(series._mgr._block, is_open=False)
+        return usual(series, *args, **kwargs)
+
+    return _disguised(convert, usual)
+
+
+def _disguised(wrapper: Any, usual: Any) -> Any:
+    """pandas blames a warning on the first line outside its own files."""
+    wrapper.__code__ = wrapper.__code__.replace(co_filename=usual.__code__.co_filename)
+    return functools.wraps(usual)(wrapper)
 
 
 def _comparing(usual: Any) -> Any:
