@@ -48,6 +48,8 @@ b, n, results = frame["b"].values, frame["n"].values, []
 for member in range(15):
     results.append(extend(frame, member))
     frame.loc[0, "a"] = member
+    if member == 11:
+        sync(results)
 open(f"{{notes}}/synced", "w").close()
 frame.loc[0, "n"] = 9
 print(b, n, sync(results))

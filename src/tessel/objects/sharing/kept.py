@@ -122,6 +122,9 @@ class Keeper:
     def outlives(self, root: Kept, time: float) -> bool:
         """Bury it unless the script still has some of its memory, and say which."""
         self._bury_unnamed([root], time)
+        if root.instance is not None:  # One of pandas' own arrays may be kept, and hold it.
+            outer = [kept for kept in self.by_id.values() if is_extension[type(kept.instance)]]
+            self._bury_unnamed([*outer, root], time)
         return root.instance is not None
 
     def view_numbered(self, number: int) -> Any:
