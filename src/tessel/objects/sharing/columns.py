@@ -15,9 +15,22 @@ from tessel.cpython import native
 from tessel.objects.renaming import pointers
 from tessel.objects.renaming.memory import is_array
 from tessel.objects.renaming.objects import Objects
-from tessel.objects.sharing.copies import COMPARE, HAND_OVER, IN_PLACE, SEEN, UNFRAME, Copies
+from tessel.objects.sharing.copies import (
+    COMPARE,
+    HAND_OVER,
+    IN_PLACE,
+    LET_GO,
+    SEEN,
+    UNFRAME,
+    Copies,
+)
 from tessel.objects.sharing.kept import Keeper, Kept
-from tessel.objects.sharing.raw_arrays import is_locked, spare_references, was_handed_out
+from tessel.objects.sharing.raw_arrays import (
+    is_locked,
+    may_have_raw_arrays,
+    spare_references,
+    was_handed_out,
+)
 from tessel.values.members import blocks_of, frame_blocks, parts_of, values_of
 from tessel.values.outlines import is_same, outline
 
@@ -172,7 +185,9 @@ class Columns:
             if blocks := [block for refs in root.refs for block in blocks_of(refs)]:
                 self._follow(root, blocks[0])
             elif self._keeper.outlives(root, now := self._now()):
-                self._log((UNFRAME, now, root.token))
+                may_be_held = root in self.open or root.token in self._new
+                may_be_held = may_be_held or may_have_raw_arrays(root.instance)
+                self._log((UNFRAME if may_be_held else LET_GO, now, root.token))
                 has_any = True
         return has_any
 

@@ -75,6 +75,12 @@ def has_locked_view(refs: Any) -> bool:
     return any(is_locked(view) for owner in owners for view in census().peek_views(owner))
 
 
+def may_have_raw_arrays(root: Any) -> bool:
+    if hooks.is_pending(root) or was_handed_out(root):
+        return True
+    return any(map(is_locked, census().peek_views(owner_of(root))))
+
+
 def spare_references(refs: Any) -> list[tuple[Any, int]]:
     """Return the arrays on a block's memory, each with how many holders it has besides pandas."""
     found, known = _with_known_holders(refs)
