@@ -22,6 +22,7 @@ growing list (`remade_chain_renames_nans`).
 
 A NaN in a cache is named after its entry as that is made. A process that has read it first puts that object into its own entry.
 That alone merged NaNs across evictions, and between owners with equal attributes. So the job stops if two copies meet and the entry may have been made again.
+It also stops for a NaN that cannot be replaced, as in a set, and for a property whose owner has changed.
 NaNs inside libraries' objects are left out, or a small cache of datasets would be refused.
 
 ## Strings, tuples and dates
@@ -40,6 +41,9 @@ The script keeps each call's constants, globals and arguments until its outputs 
 A call with no inputs marks what only equals one. A call with inputs lists what its result has in common with them, by content, so
 hand-on changes no byte. The script keeps one object for each such value and input.
 
+A tuple that holds other objects is swapped after those have been joined, for one with the very same objects. Keeping it with its call
+would keep their memory, so one table has them all, and lets each go soon after the script has. One with a finalizer goes at the next sync.
+
 ## `is` and `id`
 
 Numbers are not followed, and a match by content can be wrong. So the user's `is`, `id` and `operator.is_` are checked as they run.
@@ -47,16 +51,14 @@ They refuse two equal values if such a value has travelled, and one object that 
 tests that were right, such as `results[0] is results[1]` for equal tuples that each call made.
 
 The check is spliced into bytecode. Rewriting the source for workers would have changed fingerprints, and missed functions that have none.
+Code with no gate, as at a plain prompt, is traced while a frame of it that has such a test runs (`script/ungated.py`).
 
 ## What is left
 
-- Pickles' bytes, where a call with inputs computes an equal of what it was given, is given two equals, or returns a new value twice.
-  Also libraries' constants, and the insides of their objects in futures. Past 65,536 live versions, all equals are merged.
-  The design calls this kind harmless, and leaves libraries' own constants. A model-run review accepted these on that ground, with no pair
-  (`computed_values_pickle_differently`). The rest are wrong answers (`equal_strings_pickle_differently`).
-- A tuple that holds more than atoms is not swapped.
-- A cached NaN in a set or a key, or of a property whose owner has changed, is split. A task's deletion of a property is not counted.
-- `is` in code that has no gate, such as a plain prompt.
+Pickles' bytes, where a call with inputs computes an equal of what it was given, is given two equals, or returns a new value twice.
+Also libraries' constants, and the insides of their objects in futures. Past 65,536 live versions, all equals are merged.
+The design calls this kind harmless, and leaves libraries' own constants. A model-run review accepted these on that ground, with no pair
+(`computed_values_pickle_differently`).
 
 ## Cost
 

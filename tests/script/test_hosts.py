@@ -160,3 +160,12 @@ def test_other_host_seeds_before_the_first_call(host, start, is_seeded, cluster,
     outcome = python(cluster, *host.split()).run(tmp_path, text if host == "-c" else "mine.py")
     assert ("draws from the global generator" in outcome.stderr) == is_seeded, str(outcome)
     assert outcome.stdout.startswith("True\n") != is_seeded, str(outcome)
+
+
+@pytest.mark.parametrize("test", ["back is GAP", "early(back)", "(lambda: back is GAP)()"])
+def test_identity_of_a_copy_is_refused_at_a_prompt(cluster, tmp_path, test):
+    lines = "GAP = -999.0\nearly = lambda value: value is GAP\nback = task(lambda: GAP)()\n"
+    lines += f"print(type(back) is float, early(GAP))\nprint({test})\n"
+    outcome = python(cluster, "-q").run(tmp_path, "-i", stdin=TASKS + lines)
+    assert outcome.stdout == "True True\n", str(outcome)
+    assert "tests the identity of equal values" in outcome.stderr

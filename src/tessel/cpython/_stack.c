@@ -1,4 +1,4 @@
-/* The context managers that a frame is inside.
+/* The context managers that a frame is inside, and the operands of its next instruction.
  *
  * Only the frame's value stack has them, and Python has no public way to read that.
  */
@@ -30,7 +30,26 @@ static PyObject *exit_at(PyObject *module, PyObject *args) {
 #endif
 }
 
-static PyMethodDef functions[] = {{"exit_at", exit_at, METH_VARARGS}, {NULL}};
+static PyObject *operands(PyObject *module, PyObject *args) {
+    PyFrameObject *frame;
+    if (!PyArg_ParseTuple(args, "O!", &PyFrame_Type, &frame)) {
+        return NULL;
+    }
+#if PY_VERSION_HEX >= 0x030E0000
+    _PyStackRef *end = frame->f_frame->stackpointer;
+    return PyTuple_Pack(2, PyStackRef_AsPyObjectBorrow(end[-2]),
+                        PyStackRef_AsPyObjectBorrow(end[-1]));
+#else
+    PyObject **end = frame->f_frame->localsplus + frame->f_frame->stacktop;
+    return PyTuple_Pack(2, end[-2], end[-1]);
+#endif
+}
+
+static PyMethodDef functions[] = {
+    {"exit_at", exit_at, METH_VARARGS},
+    {"operands", operands, METH_VARARGS},
+    {NULL},
+};
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.cpython._stack", NULL, -1,
                                  functions};

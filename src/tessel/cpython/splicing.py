@@ -19,18 +19,22 @@ def _steps(code: CodeType) -> list[tuple[dis.Instruction, int]]:
 _CACHES = {step.opname: size for step, size in _steps(compile("a in b", "", "eval"))}
 
 
-def with_hook_for_is(code: CodeType, hook: object) -> CodeType:
-    """Leave inner code as it is, and tests against None, True, False and the ellipsis."""
-    if _IS not in code.co_code[::2]:
-        return code
-    steps = _steps(code)
-    tests = {
+def identity_tests(code: CodeType) -> dict[int, int]:
+    """Return 1 for each `is not` and 0 for each `is`, by offset, but for None and its like."""
+    return {
         step.offset: step.arg or 0
-        for (before, _), (step, _) in itertools.pairwise(steps)
+        for (before, _), (step, _) in itertools.pairwise(
+            _steps(code) if _IS in code.co_code[::2] else ()
+        )
         if step.opcode == _IS and (step.is_jump_target or not _loads_singleton(before))
     }
-    if not tests:
+
+
+def with_hook_for_is(code: CodeType, hook: object) -> CodeType:
+    """Inner code stays as it is."""
+    if not (tests := identity_tests(code)):
         return code
+    steps = _steps(code)
     pieces = {
         step.offset: b"" if step.opcode == _EXTENDED else _encode(step.opname, step.arg or 0, cache)
         for step, cache in steps

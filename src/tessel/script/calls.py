@@ -26,6 +26,7 @@ from tessel.objects.renaming.plan import is_fixed, unwrap
 from tessel.objects.renaming.trap import is_plain_index
 from tessel.paths.undeclared.hints import seems_to_write
 from tessel.paths.undeclared.open_files import OpenFiles
+from tessel.script import ungated
 from tessel.script.ambient.homebound import _NO_LIBRARY, Homebound
 from tessel.script.ambient.installed.homes import Homes
 from tessel.script.labels import Labels
@@ -192,6 +193,7 @@ class Caller:
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
         self._labels, self._open_files, self._output = Labels(link), open_files, output
         identity_tests.refusal = self._refusal
+        ungated.watch()
         self._helpers, self._has_noticed, self._homes = 0, False, Homes(link)
         self._suspects: set[int] = set()  # Results that may take an array's operators over.
         link.on_dropped.append(self._suspects.difference_update)
@@ -215,6 +217,7 @@ class Caller:
         is_helper: bool = False,
     ) -> Any:
         with self._lock:
+            originals.sweep()
             key = (len(args), *kwargs) if kwargs else len(args)
             line = task.lines.get(place_of(caller))
             if line is None or line.key != key:

@@ -94,14 +94,14 @@ static int collect(PyObject *item, PyObject *found, int depth) {
         for (Py_ssize_t at = 0; at < Py_SIZE(item); at++) {
             is_literal &= collect(PyTuple_GET_ITEM(item, at), found, depth + 1);
         }
-        is_followed = is_literal && Py_SIZE(item);
+        is_followed = Py_SIZE(item) > 0;
     } else if (!(PyLong_CheckExact(item) || PyBytes_CheckExact(item) || PyBool_Check(item) ||
                  item == Py_None)) {
         is_literal = 0;
         is_followed = PyDate_CheckExact(item) || PyDelta_CheckExact(item) ||
                       (PyDateTime_CheckExact(item) && PyDateTime_DATE_GET_TZINFO(item) == Py_None);
     }
-    if (is_followed) {
+    if (is_followed && found != NULL) {
         PyList_Append(found, item);
     }
     return is_literal;
@@ -123,15 +123,20 @@ static int visit_attribute(PyObject *item, void *found) {
 
 static void add_batch(PyObject *batches, PyObject *found) {
     uint64_t mark = 0;
-    for (Py_ssize_t at = 0; at < Py_SIZE(found); at++) {
-        mark = (mark ^ (uintptr_t)PyList_GET_ITEM(found, at)) * 0x9E3779B97F4A7C15;
+    PyObject *plain = Py_SIZE(found) ? PyList_New(0) : NULL, *mixed = plain ? PyList_New(0) : NULL;
+    for (Py_ssize_t at = 0; mixed != NULL && at < Py_SIZE(found); at++) {
+        PyObject *item = PyList_GET_ITEM(found, at);
+        PyList_Append(PyTuple_Check(item) && !collect(item, NULL, 0) ? mixed : plain, item);
+        mark = (mark ^ (uintptr_t)item) * 0x9E3779B97F4A7C15;
         mark ^= mark >> 29;
     }
-    PyObject *batch = Py_SIZE(found) ? Py_BuildValue("KO", (unsigned long long)mark, found) : NULL;
+    PyObject *batch = mixed ? Py_BuildValue("KOO", (unsigned long long)mark, plain, mixed) : NULL;
     if (batch != NULL) {
         PyList_Append(batches, batch);
         Py_DECREF(batch);
     }
+    Py_XDECREF(plain);
+    Py_XDECREF(mixed);
     Py_DECREF(found);
 }
 

@@ -13,11 +13,11 @@ def install(
 def is_one(pair: object, /) -> bool:
     """Do as `is_` then does."""
 
-def gather(*holders: object) -> list[tuple[int, list[Any]]]:
+def gather(*holders: object) -> list[tuple[int, list[Any], list[Any]]]:
     """Return the strings, dates and tuples of atoms that these are or hold, in batches.
 
     Only tuples are searched in depth. A large container has a batch to itself. Each batch comes
-    with a hash of its addresses.
+    after a hash of its addresses, and before its other tuples.
     """
 
 def is_interned(value: object, /) -> bool: ...

@@ -100,7 +100,7 @@ class Catalog:
             original = hooks.original_code(code)
             if (body := self._bodies.get((original, id(names)))) is None:
                 body = Body(original, self.namespace(names))
-                body.running = identity.for_worker(original) if hooks.in_worker else code
+                body.running = identity.watch_all(original) if hooks.in_worker else code
             self._bodies[code, id(names)] = self._bodies[original, id(names)] = body
         return body
 

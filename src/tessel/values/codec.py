@@ -135,6 +135,7 @@ def stood_in(decoder: Decoder, stand_ins: StandIns, node: nodes.Node) -> Any:
     number = len(objects := decoder.objects)
     value = Decoder.value(decoder, node)
     is_numbered = number < len(objects) and objects[number] is value
+    is_numbered &= type(node) is not tuple or node[0] != nodes.CONSTANT  # See `originals`.
     if is_numbered and number in stand_ins and number not in decoder.targets:
         value = objects[number] = stand_ins[number](value)
     return value

@@ -10,9 +10,9 @@ in_worker = False
 #: Maps a code object that the gate rewrote to the one that the user wrote.
 original_code: Callable[[CodeType], CodeType] = lambda code: unwatched.get(code, code)  # noqa: E731
 name_kept_nans: Callable[..., Any] = lambda result, *entry: result  # noqa: E731
-nans_met: Callable[[str], None] = lambda holder: tell("nans met", holder)  # noqa: E731
+nans_met: Callable[[str, bool], None] = lambda *event: tell("nans met", *event)  # noqa: E731
 marks_calls = False  #: Whether the user's code has `is`; see `literals`.
-unwatched: dict[CodeType, CodeType] = {}  #: A worker's code as it came; see `identity`.
+unwatched: dict[CodeType, CodeType] = {}  #: Code with no gate, as it was; see `identity`.
 
 #: Returns the libraries that the user's modules imported as they were loaded, and the environment
 #: variables that their functions set.

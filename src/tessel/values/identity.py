@@ -63,6 +63,7 @@ have_arrived: Callable[[list[Any]], bool] = lambda atoms: (  # noqa: E731
     bool(arrived.hashes) and all(atom in arrived for atom in atoms)
 )
 refusal: Callable[[str], BaseException] = errors.misuse  #: One that stands if it is caught.
+merged_tuples: set[int] = set()  #: The same for `tuples`, by id.
 identified: dict[int, Any] = {}  #: The doubtful values whose `id` was taken, by their contents.
 
 
@@ -71,11 +72,15 @@ def watch(code: CodeType) -> CodeType:
     return with_hook_for_is(code, HOOK)
 
 
-def for_worker(code: CodeType) -> CodeType:
-    """Do the same for inner code too, and let Numba have it as it was."""
-    inner = [for_worker(each) if type(each) is CodeType else each for each in code.co_consts]
+def watch_inner(code: CodeType) -> CodeType:
+    inner = [watch_all(each) if type(each) is CodeType else each for each in code.co_consts]
     is_same = all(map(operator.is_, inner, code.co_consts))
-    watched = watch(code if is_same else code.replace(co_consts=tuple(inner)))
+    return code if is_same else code.replace(co_consts=tuple(inner))
+
+
+def watch_all(code: CodeType) -> CodeType:
+    """Do both, and let Numba and workers have the code as it was."""
+    watched = watch(watch_inner(code))
     if watched is not code:
         hooks.unwatched[watched] = code
         after_import.once("numba.core.bytecode", _show_originals)
@@ -85,7 +90,7 @@ def for_worker(code: CodeType) -> CodeType:
 def before_exec(code: object, caller: FrameType) -> None:
     """A task's own text runs as it is, so nothing would check its `is`."""
     is_users = is_user_file(caller.f_code.co_filename)
-    if is_users and type(code) is CodeType and for_worker(code) is not code:
+    if is_users and type(code) is CodeType and watch_all(code) is not code:
         raise refusal(
             "the task gives `eval` or `exec` a text that compares values with `is`, and they"
             " may be copies. Use ==, or move that test into a function"
@@ -104,11 +109,11 @@ def _has_copies(cls: type) -> bool:
     return issubclass(cls, _COPIED) and not issubclass(cls, bool | enum.Enum)
 
 
-_is_copied = ByClass(_has_copies)
+is_copied = ByClass(_has_copies)
 
 
 def _are_alike(first: Any, second: Any) -> bool:
-    if first is second or type(first) is not type(second) or not _is_copied[type(first)]:
+    if first is second or type(first) is not type(second) or not is_copied[type(first)]:
         return first is second
     if isinstance(first, tuple):
         return len(first) == len(second) and all(map(_are_alike, first, second))
@@ -128,17 +133,18 @@ def _may_be_copy(value: Any) -> bool:
 
 
 def _is_merged(value: Any) -> bool:
-    batches = merged.hashes and _identity.gather(value)
-    return bool(batches and batches[-1][1][-1] is value and value in merged)
+    batches = _identity.gather(value) if merged.hashes else ()
+    is_followed = any(each is value for _, found, _ in batches for each in found[-1:])
+    return value in merged if is_followed else id(value) in merged_tuples
 
 
 def _is_array(cls: type) -> bool:
     return cls.__name__ == "ndarray" or hasattr(cls, "_from_sequence")
 
 
-def _check_pair(first: Any, second: Any) -> None:
-    if not _is_copied[type(first)]:
-        if first is not second:
+def check_pair(first: Any, second: Any) -> None:
+    if not is_copied[type(first)]:
+        if first is not second and type(first) is type(second) and _is_checked[type(first)]:
             hooks.found_apart(first, second)
         return
     if _is_merged(first) if first is second else _are_alike(first, second) and _may_be_copy(first):
@@ -151,13 +157,13 @@ def _check_pair(first: Any, second: Any) -> None:
 
 def _check_id(value: Any) -> None:
     if _may_be_copy(value):
-        leaves = (leaf if _is_copied[type(leaf)] else id(leaf) for leaf in _leaves(value))
+        leaves = (leaf if is_copied[type(leaf)] else id(leaf) for leaf in _leaves(value))
         if (key := hash((type(value), *leaves))) in identified:
-            _check_pair(identified[key], value)
+            check_pair(identified[key], value)
         identified[key] = value
 
 
 _is_checked = ByClass(lambda cls: _has_copies(cls) or _is_array(cls))
 _identity.install(
-    _is_checked, _UsersFiles(), _check_pair, _check_id, id, operator.is_, operator.is_not
+    _is_checked, _UsersFiles(), check_pair, _check_id, id, operator.is_, operator.is_not
 )

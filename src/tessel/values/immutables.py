@@ -64,14 +64,14 @@ def node(name: bytes | None, copy: nodes.Node) -> nodes.Node:
 UNNAMED = marshal.dumps(node(None, None), nodes.MARSHAL_VERSION)[:-1]
 
 
-def find(name: bytes | None, copy: Any) -> Any:
+def find(name: bytes | None, copy: Any, *, is_own: bool = False) -> Any:
     """Return this process's object of that name."""
     if name is None:
         return copy
     value = _values.setdefault(_key(name, copy), copy)
     _names[id(value)] = name
-    if value is not copy and (holder := name[_NAME_BYTES:]):
-        hooks.nans_met(holder.decode())
+    if (holder := name[_NAME_BYTES:]) and not (is_own and value is copy):
+        hooks.nans_met(holder.decode(), value is not copy)
     given.pop(id(value), None)
     if len(_values) > _sweep_at:
         _sweep()
@@ -95,7 +95,7 @@ def give_again(values: Iterable[Any], origin: int, holder: str) -> dict[int, Any
     twins = {}
     for count, value in enumerate({id(each): each for each in values}.values(), 1):
         name = _name(origin, count) + holder.encode()
-        if (first := find(name, value)) is not value:
+        if (first := find(name, value, is_own=True)) is not value:
             twins[id(value)], _names[id(value)] = first, name
             _values[name, type(value), id(value)] = value
     return twins

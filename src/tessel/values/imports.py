@@ -121,7 +121,7 @@ class Finder:
 
     def exec_module(self, module: ModuleType) -> None:
         file, data = self.files[module.__name__]
-        exec(identity.for_worker(compile(data, file, "exec", dont_inherit=True)), vars(module))
+        exec(identity.watch_all(compile(data, file, "exec", dont_inherit=True)), vars(module))
 
 
 def _is_file(module: ModuleType) -> bool:

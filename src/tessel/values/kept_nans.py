@@ -1,6 +1,8 @@
 """A NaN in a cache's entry is one object, whichever processes make that entry; see `immutables`."""
 
 import contextlib
+import gc
+from collections import deque
 from collections.abc import Callable
 from decimal import Decimal
 from types import SimpleNamespace
@@ -16,7 +18,8 @@ from tessel.values.marks import Ref
 from tessel.values.members import stop_at_pending
 from tessel.values.modules import is_user_class
 
-_PLAIN = dict, list, tuple, float, complex, SimpleNamespace, Decimal, np.generic
+_FIXED = set, frozenset, deque
+_PLAIN = *_FIXED, dict, list, tuple, float, complex, SimpleNamespace, Decimal, np.generic
 
 
 def name(result: Any, holder: str, describe: Callable[[], Any], note: Callable[[int], None]) -> Any:
@@ -34,6 +37,8 @@ def name(result: Any, holder: str, describe: Callable[[], Any], note: Callable[[
             origin = codec.fingerprint(describe(), stop_at_pending)
             twins = immutables.give_again(encoder.unnamed, origin, holder)
             note(origin)
+            if not all(map(_can_swap, [result, *encoder.objects])):
+                hooks.tell("entry dropped", holder)
     for each in encoder.objects if twins else ():
         _swap_inside(each, twins)
     return _swapped(result, twins) if twins else result
@@ -44,6 +49,25 @@ def _stop_at_libraries(item: Any) -> Ref | None:
     cls = type(item)
     is_plain = issubclass(cls, _PLAIN) or is_user_class(cls)
     return stop_at_pending(item) if is_plain else Ref(0)
+
+
+def _can_swap(holder: Any) -> bool:
+    """Say whether `_swap_inside` reaches each NaN that this holds itself."""
+    if issubclass(cls := type(holder), dict):
+        fixed, others = [*holder], [*holder.values()]
+    elif issubclass(cls, list | tuple):
+        fixed, others = [], [*holder]
+    else:
+        others = [*(own_dict(holder) or {}).values()]
+        fixed = [e for e in gc.get_referents(holder) if not any(e is other for other in others)]
+    inner = (each for each in others if issubclass(type(each), tuple | frozenset))
+    return not any(map(_has_nan, fixed)) and all(map(_can_swap, inner))
+
+
+def _has_nan(value: Any) -> bool:
+    if issubclass(type(value), tuple | frozenset):
+        return any(map(_has_nan, value))
+    return immutables.of(value) is not None
 
 
 def _swap_inside(holder: Any, twins: dict[int, Any]) -> None:

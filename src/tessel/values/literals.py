@@ -31,6 +31,7 @@ T = TypeVar("T")
 _DATES = datetime.date, datetime.datetime, datetime.time, datetime.timedelta
 OWN, ORIGINAL = (IMPORTED, __name__, "own"), (IMPORTED, __name__, "original")
 PASSED = 0  #: In place of an id. Its clue follows the tree.
+OTHER_TUPLES = b""  #: In that, it says that one which holds more than atoms may be passed on.
 _MOST_PARTS = 256  # Of one call's arguments.
 _MOST_RETURNED = 4096
 _NO_CONTEXT = contextlib.nullcontext()
@@ -82,7 +83,11 @@ def marks_for_global(value: Any) -> dict[int, Constant]:
 
 
 def followed(holders: Iterable[Any]) -> list[Any]:
-    return [value for _, batch in gather(*holders) for value in batch]
+    return [value for _, batch, _ in gather(*holders) for value in batch]
+
+
+def other_tuples(holders: Iterable[Any]) -> list[Any]:
+    return [value for _, _, others in gather(*holders) for value in others]
 
 
 def constants(code: CodeType) -> list[Any]:
@@ -102,11 +107,15 @@ def marks_for_own(found: list[Any], given: list[list[Any]]) -> dict[int, Constan
     return {id(e): Constant(own) for e in suspects if not (id(e) in _returned or is_interned(e))}
 
 
-def marks_for_passed(found: list[Any], inputs: dict[int, list[Any]]) -> dict[int, Constant]:
+def marks_for_passed(
+    found: list[Any], inputs: dict[int, list[Any]], has_tuples: bool
+) -> dict[int, Constant]:
     """List those in a result that an input has too. `inputs` is by position."""
     positions, has = dict[bytes, int](), set(found).__contains__
     for position in sorted(inputs, reverse=True):
         positions |= dict.fromkeys(map(key_of, filter(has, inputs[position])), position)
+    if has_tuples:
+        positions[OTHER_TUPLES] = 0
     note = dumps(dict(sorted(positions.items())))
     return {PASSED: Constant(own, (note,))} if positions else {}
 

@@ -10,10 +10,10 @@ import datetime
 import functools
 import marshal
 import sys
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, NamedTuple, TypeVar
 
-from tessel.values import hooks, identity, literals, nodes
+from tessel.values import hooks, identity, literals, nodes, tuples
 from tessel.values._identity import gather
 from tessel.values.literals import key_of
 from tessel.values.nodes import ATOM_TUPLE, ATOMS, IMPORTED
@@ -32,7 +32,11 @@ class Batch:
     """Values that a call, or its code, was given."""
 
     def __init__(self, values: list[Any]) -> None:
-        self.values = values
+        self.values, self.has_tuples = values, False
+
+    def add_tuples(self, others: list[Any]) -> None:
+        tuples.keep(others)
+        self.has_tuples |= bool(others)
 
     @functools.cached_property
     def by_key(self) -> tuple[dict[Any, Any], set[Any]]:
@@ -70,7 +74,7 @@ class Given(NamedTuple):
 
 _rest = _Pool()  # Of all versions and batches past the most that are kept.
 _spilled = Batch([])
-_spilled.by_key = _rest, set()
+_spilled.by_key, _spilled.has_tuples = (_rest, set()), True
 UNKNOWN = Given(pools=(_rest,), is_loose=True, own=_rest)
 by_version: dict[int, Given] = {}
 _batches: dict[int, Batch] = {}  # By the hash of their addresses.
@@ -113,16 +117,23 @@ def note_call(
         by_version[version] = given
 
 
+def sweep(must_go: Callable[[Any], bool] | None = None) -> None:
+    if tuples.kept and tuples.sweep(must_go):  # Their addresses may come again.
+        for mark in [mark for mark, batch in _batches.items() if batch.has_tuples]:
+            del _batches[mark]
+
+
 def note_put(version: int, holders: Iterable[Any]) -> None:
     by_version[version] = Given(tuple(map(_batch, gather(*holders))))
 
 
-def _batch(gathered: tuple[int, list[Any]]) -> Batch:
-    mark, values = gathered
+def _batch(gathered: tuple[int, list[Any], list[Any]]) -> Batch:
+    mark, values, others = gathered
     if mark not in _batches:
         if len(_batches) > _MOST_BATCHES:
             _batches.clear()
         _batches[mark] = Batch(values)
+        _batches[mark].add_tuples(others)
     return _batches[mark]
 
 
@@ -153,6 +164,7 @@ class _Swapper:
         self._made: dict[Any, Any] = {}
         self._sure: list[Any] = []
         self._is_plain = True
+        self._tuples: dict[int, tuple[Any, Any]] = {}  # Copies and their originals, by id.
 
     def whole(self, items: Sequence[Any]) -> Any:
         items = self._node(items)
@@ -176,7 +188,21 @@ class _Swapper:
         match node:
             case (nodes.CONSTANT, literals.OWN, [copy]):
                 return self._tagged(copy, lambda value: value)
-        return self._tagged(node, self._swap)
+        node = self._tagged(node, self._swap)
+        match node:
+            case (nodes.TUPLE, list()) | (nodes.OBJECT, _, list(), *_):
+                return nodes.CONSTANT, (ATOM_TUPLE, self._swap_tuple), [node]
+            case (nodes.SEEN, int()) if not self._is_plain:  # It may be a named tuple.
+                return nodes.CONSTANT, (ATOM_TUPLE, self._swap_tuple), [node]
+        return node
+
+    def _swap_tuple(self, copy: Any) -> Any:
+        if issubclass(type(copy), tuple) and id(copy) not in self._tuples:
+            given = self._given
+            keeps = given.own is not None or given.is_loose or literals.OTHER_TUPLES in self._passed
+            keeps = keeps or any(batch.has_tuples for batch in given.batches)
+            self._tuples[id(copy)] = copy, tuples.swap(copy, keeps=keeps)
+        return self._tuples.get(id(copy), (copy, copy))[1]
 
     def _tagged(self, node: Any, swap: Any) -> Any:
         """A node for a tuple of atoms gives whatever it holds."""
@@ -192,15 +218,19 @@ class _Swapper:
                     type(e) in ATOMS or (type(e) is tuple and e[0] == ATOM_TUPLE) for e in items
                 ):
                     plain = tuple(each[1] if type(each) is tuple else each for each in items)
-                    return ATOM_TUPLE, swap(plain) if literals.is_literal(plain) else plain
+                    if literals.is_literal(plain):
+                        return ATOM_TUPLE, swap(plain)
                 return nodes.TUPLE, items
             case (nodes.CONSTANT, (nodes.IMPORTED, "datetime", _) as maker, list(items)) if (
                 maker in _DATES and ATOMS.issuperset(map(type, items))
             ):
                 return ATOM_TUPLE, swap(_DATES[maker](*items))
+            case (nodes.SET | nodes.FROZENSET as tag, list(items), *table):
+                self._is_plain &= tag == nodes.SET
+                return tag, self._node(items), *table
             case (tag, *_) if type(tag) is str or tag in _NAMES:
                 return node
-            case (nodes.OBJECT | nodes.CONSTANT | nodes.FROZENSET, *_):
+            case (nodes.OBJECT | nodes.CONSTANT, *_):
                 self._is_plain = False
         return tuple(each if type(each) is int else self._node(each) for each in node)
 

@@ -42,6 +42,7 @@ from tessel.values import (
     originals,
     places,
     singletons,
+    tuples,
 )
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT, ANNOTATIONS
@@ -312,6 +313,7 @@ class Reach:
     def _add_static(self, place: PlaceKey, value: Any) -> None:
         found: list[str] = []
         self.originals.values += literals.followed([value])
+        tuples.keep(literals.other_tuples([value]))
         is_named = type(catalog.objects[place[0]]) is Namespace or place[1] == "__defaults__"
         try:
             with literals.singling_out(literals.marks_for_global(value) if is_named else {}):

@@ -227,6 +227,7 @@ class Entries:
         self._start = {v: value for v, value in self._start.items() if v != variable}
         self.emptied[variable] = None
         hooks.tell("cleared", *variable)
+        hooks.tell("entry dropped", variable.holder)
 
     def _note(self, variable: Variable, entry: Entry, *, is_changed: bool) -> None:
         if OBJECT.search(variable.name):

@@ -21,18 +21,26 @@ def marks(
     result: list[Any], program: Program, arguments: Arguments | None, atoms: tuple[Any, ...]
 ) -> dict[int, literals.Constant]:
     """`atoms` are the arguments of a call that has nothing else."""
-    if not (found := _inside(result)):
+    found = literals.followed(holders := _inside(result))
+    if arguments is not None and (inputs := arguments.groups()):
+        found = [*itertools.filterfalse(set(program.constants).__contains__, found)]
+        shapes = _shapes(holders)
+        theirs = {at: _inside(group) for at, group in inputs.items() if found or shapes}
+        has_tuples = any(not shapes.isdisjoint(_shapes(each)) for each in theirs.values() if shapes)
+        followed = {at: literals.followed(each) for at, each in theirs.items()}
+        return literals.marks_for_passed(found, followed, has_tuples)
+    if not found:
         return {}
     if arguments is None:
         return literals.marks_for_own(found, [literals.followed(atoms), program.constants])
-    if inputs := arguments.groups():
-        found = [*itertools.filterfalse(set(program.constants).__contains__, found)]
-        theirs = {position: _inside(group) for position, group in inputs.items() if found}
-        return literals.marks_for_passed(found, theirs)
     if arguments.writes or program.caches or not literals.are_plain(map(type, arguments.objects)):
         return {}
     given = [*arguments.args, arguments.kwargs, *arguments.bound, *arguments.objects]
     return literals.marks_for_own(found, [literals.followed(given), program.constants])
+
+
+def _shapes(holders: list[Any]) -> set[tuple[type, ...]]:
+    return {tuple(map(type, each)) for each in literals.other_tuples(holders)}
 
 
 def _inside(group: list[Any]) -> list[Any]:
@@ -51,7 +59,7 @@ def _inside(group: list[Any]) -> list[Any]:
         else:
             parts = [own_dict(item)] if is_user_class(cls) and not issubclass(cls, type) else ()
         holders += [part for part in parts if type(part) not in ATOMS]
-    return literals.followed(each for each in holders if issubclass(type(each), _HOLDERS))
+    return [each for each in holders if issubclass(type(each), _HOLDERS)]
 
 
 def has_brought(call: Call, program: Program | None, atoms: list[Any]) -> bool:

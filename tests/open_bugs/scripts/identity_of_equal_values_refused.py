@@ -1,7 +1,8 @@
 #: Correct scripts that are refused
 #: `is` or `id` on equal numbers, strings, tuples, dates or paths, if such a value has been copied between processes.
 #: Use `==`, or an `Enum` or `object()` as a sentinel. Also a NaN object that tasks take from a cache that may have dropped
-#: or cleared entries, from a recursion, or from equal objects' caches or properties. Keep `np.nan` there.
+#: or cleared entries, from a recursion, from a cached set, or from the caches or properties of equal or changed objects.
+#: Keep `np.nan` there.
 #: Shows: tests the identity of equal values
 """A number serves as a sentinel."""
 

@@ -55,13 +55,15 @@ from tessel.values import codec, gaps, hooks, joins, originals
 from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.members import (
     WITHOUT_IDENTITY,
     column_arrays,
     decoded_identities,
     frame_blocks,
+    mutable_objects,
     numbered,
+    stop_at_pending,
 )
 from tessel.values.outlines import Allowance
 from tessel.values.report import Review
@@ -81,6 +83,14 @@ def _can_be_lent(cls: type) -> bool:
 
 
 _is_users = ByClass(is_users_class)
+
+
+def _holds_a_mortal(value: object) -> bool:
+    try:
+        inside = mutable_objects([value], stop_at_pending)
+    except CannotTravel:
+        return True
+    return any(_is_users[type(item)] and _has_noticed_end(item) for item in inside)
 
 
 def _has_noticed_end(item: object) -> bool:
@@ -272,11 +282,13 @@ class Aliases:
 
         With `is_filled`, `into` is one ordinary array or None, whose memory is up to date already.
         """
+        originals.sweep()
         token = originals.decoding.set(originals.by_version.get(version, originals.UNKNOWN))
         try:
             return self._decode(version, data, into, is_filled)
         finally:
             originals.decoding.reset(token)
+            originals.sweep()
 
     def _decode(
         self, version: int, data: codec.Buffer, into: Sequence[Any], is_filled: bool
@@ -475,6 +487,7 @@ class Aliases:
         """An object is kept until every task so far has said what it made of it."""
         with self._objects.lock:
             self.mortal_ticket = 0
+            originals.sweep(_holds_a_mortal)
             self._catch_up(self._link.next_ticket - 1)
             with self._copies.lock:
                 rivalled = set(filter(self._copies.has_rivals, self._copies.in_script))

@@ -262,7 +262,7 @@ def note_running_cell() -> None:
 
 
 def is_ungated(frame: FrameType) -> bool:
-    code = frame.f_code
+    code = hooks.unwatched.get(frame.f_code, frame.f_code)
     is_plain_text = code.co_filename == "<string>" and not originals.has_hooks(code)
     lacks_gate = is_plain_text or NAME not in frame.f_globals or code in _ungated
     return lacks_gate and sources.is_users(code.co_filename)

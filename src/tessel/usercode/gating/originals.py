@@ -45,7 +45,7 @@ def keep_before_reload(file: str) -> None:
 
 
 def original_code(code: CodeType) -> CodeType:
-    if hooks.in_worker and code in hooks.unwatched:
+    if code in hooks.unwatched:
         return hooks.unwatched[code]
     if not any(map(has_hooks, sources.nested_code(code))):
         return code

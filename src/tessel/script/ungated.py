@@ -1,0 +1,69 @@
+"""Checking `is` in the user's code that has no gate, as at a plain prompt; see `values.identity`.
+
+Its functions get the check put in. Code that runs already, or is about to, can only be traced.
+"""
+
+import functools
+import gc
+import sys
+import traceback
+from types import CodeType, FrameType, FunctionType
+from typing import Any
+
+from tessel.cpython import native
+from tessel.cpython._stack import operands
+from tessel.cpython.splicing import identity_tests
+from tessel.paths.hooks import listen
+from tessel.usercode.gating import loader
+from tessel.values import identity
+from tessel.values.modules import is_user_file
+
+
+@functools.cache
+def watch() -> None:
+    listen({"exec": _before_exec})
+    for item in () if loader.has_script else gc.get_objects():
+        is_users = type(item) is FunctionType and _is_users(item.__code__)
+        if is_users and (code := identity.watch_all(item.__code__)) is not item.__code__:
+            item.__code__ = code
+    for frame, _ in reversed([*traceback.walk_stack(sys._getframe())]):
+        if _is_users(frame.f_code) and identity_tests(frame.f_code):
+            _Tracer(frame.f_code).enter(frame)
+
+
+def _is_users(code: CodeType) -> bool:
+    """Under a script, code with no file is mostly what a library has generated."""
+    file = code.co_filename
+    return is_user_file(file) and not (loader.has_script and file.startswith("<"))
+
+
+def _before_exec(arguments: tuple[Any, ...]) -> None:
+    caller = sys._getframe(1).f_back
+    is_own = caller is None or is_user_file(caller.f_code.co_filename)
+    if type(code := arguments[0]) is CodeType and (is_own or _is_users(code)):
+        if (inner := identity.watch_inner(code)) is not code:
+            native.replace_field(code, code.co_consts, inner.co_consts)
+        if identity_tests(code):
+            _Tracer(code)
+
+
+class _Tracer:
+    """It takes any other's place until the next frame of this code has ended."""
+
+    def __init__(self, code: CodeType) -> None:
+        self._code, self._tests, self._other = code, identity_tests(code), sys.gettrace()
+        sys.settrace(self.enter)
+
+    def enter(self, frame: FrameType, *event: Any) -> Any:
+        if frame.f_code is not self._code:
+            return None
+        frame.f_trace, frame.f_trace_opcodes = self._step, True
+        sys.settrace(lambda *event: None)  # Only now does Python 3.12 report each instruction.
+        return self._step
+
+    def _step(self, frame: FrameType, event: str, argument: Any) -> Any:
+        if event == "opcode" and frame.f_lasti in self._tests:
+            identity.check_pair(*operands(frame))
+        elif event == "return":
+            sys.settrace(self._other)
+        return self._step
