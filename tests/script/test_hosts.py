@@ -169,3 +169,11 @@ def test_identity_of_a_copy_is_refused_at_a_prompt(cluster, tmp_path, test):
     outcome = python(cluster, "-q").run(tmp_path, "-i", stdin=TASKS + lines)
     assert outcome.stdout == "True True\n", str(outcome)
     assert "tests the identity of equal values" in outcome.stderr
+
+
+def test_a_tracer_may_not_hide_a_test_of_identity_at_a_prompt(cluster, tmp_path):
+    lines = "import sys\nGAP = -999.0\nback = task(lambda: GAP)()\n"
+    lines += "print(sys.settrace(None))\nprint(sys.settrace(None), back is GAP)\n"
+    outcome = python(cluster, "-q").run(tmp_path, "-i", stdin=TASKS + lines)
+    assert outcome.stdout == "None\n", str(outcome)
+    assert "a debugger or tracer" in outcome.stderr

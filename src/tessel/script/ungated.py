@@ -13,7 +13,7 @@ from typing import Any
 from tessel.cpython import native
 from tessel.cpython._stack import operands
 from tessel.cpython.splicing import identity_tests
-from tessel.paths.hooks import listen
+from tessel.paths.hooks import listen, unwatched
 from tessel.usercode.gating import loader
 from tessel.values import identity
 from tessel.values.modules import is_user_file
@@ -21,7 +21,7 @@ from tessel.values.modules import is_user_file
 
 @functools.cache
 def watch() -> None:
-    listen({"exec": _before_exec})
+    listen({"exec": _before_exec, "sys.settrace": _before_other_tracer})
     for item in () if loader.has_script else gc.get_objects():
         is_users = type(item) is FunctionType and _is_users(item.__code__)
         if is_users and (code := identity.watch_all(item.__code__)) is not item.__code__:
@@ -47,23 +47,42 @@ def _before_exec(arguments: tuple[Any, ...]) -> None:
             _Tracer(code)
 
 
+def _before_other_tracer(arguments: tuple[Any, ...]) -> None:
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        is_traced = frame.f_trace_opcodes and is_user_file(frame.f_code.co_filename)
+        if is_traced and identity_tests(frame.f_code):
+            raise identity.refusal(
+                "this code compares values with `is`, which a debugger or tracer would keep Tessel"
+                " from checking. Use ==, or move that test into a function"
+            )
+
+
+def _set_tracer(function: Any) -> None:
+    with unwatched:
+        sys.settrace(function)
+
+
 class _Tracer:
     """It takes any other's place until the next frame of this code has ended."""
 
     def __init__(self, code: CodeType) -> None:
         self._code, self._tests, self._other = code, identity_tests(code), sys.gettrace()
-        sys.settrace(self.enter)
+        _set_tracer(self.enter)
 
     def enter(self, frame: FrameType, *event: Any) -> Any:
         if frame.f_code is not self._code:
             return None
         frame.f_trace, frame.f_trace_opcodes = self._step, True
-        sys.settrace(lambda *event: None)  # Only now does Python 3.12 report each instruction.
+        _set_tracer(lambda *event: None)  # Only now does Python 3.12 report each instruction.
         return self._step
 
     def _step(self, frame: FrameType, event: str, argument: Any) -> Any:
         if event == "opcode" and frame.f_lasti in self._tests:
-            identity.check_pair(*operands(frame))
+            try:
+                identity.check_pair(*operands(frame))
+            except BaseException:
+                frame.f_trace_opcodes = False  # Python now removes the tracer.
+                raise
         elif event == "return":
-            sys.settrace(self._other)
+            _set_tracer(self._other)
         return self._step

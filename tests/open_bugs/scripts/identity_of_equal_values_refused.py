@@ -2,7 +2,7 @@
 #: `is` or `id` on equal numbers, strings, tuples, dates or paths, if such a value has been copied between processes.
 #: Use `==`, or an `Enum` or `object()` as a sentinel. Also a NaN object that tasks take from a cache that may have dropped
 #: or cleared entries, from a recursion, from a cached set, or from the caches or properties of equal or changed objects.
-#: Keep `np.nan` there.
+#: Keep `np.nan` there. Also `is` in a task's `eval` or `exec`, or in a prompt's statement that starts a debugger.
 #: Shows: tests the identity of equal values
 """A number serves as a sentinel."""
 
