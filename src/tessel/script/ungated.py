@@ -5,6 +5,7 @@ Its functions get the check put in. Code that runs already, or is about to, can 
 
 import functools
 import gc
+import itertools
 import sys
 import traceback
 from types import CodeType, FrameType, FunctionType
@@ -26,9 +27,16 @@ def watch() -> None:
         is_users = type(item) is FunctionType and _is_users(item.__code__)
         if is_users and (code := identity.watch_all(item.__code__)) is not item.__code__:
             item.__code__ = code
-    for frame, _ in reversed([*traceback.walk_stack(sys._getframe())]):
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    for frame in reversed([*itertools.takewhile(_may_go_on, frames)]):
         if _is_users(frame.f_code) and identity_tests(frame.f_code):
             _Tracer(frame.f_code).enter(frame)
+
+
+def _may_go_on(frame: FrameType) -> bool:
+    """The script's first frame is left where it is, since Tessel runs the rest with a gate."""
+    is_top = frame.f_code.co_name == "<module>" and frame.f_globals.get("__name__") == "__main__"
+    return not (loader.has_script and is_top)
 
 
 def _is_users(code: CodeType) -> bool:
