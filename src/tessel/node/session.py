@@ -311,7 +311,7 @@ class Session:
                 self.line.send(wire.Reserved(run.unit, []))
             return
         work = Work.of(run.body, (locate(want.extent) for want in run.inputs))
-        work.devices = devices
+        work.trial, work.wants_new_worker, work.devices = run.trial, run.wants_new_worker, devices
         if run.team and kind.nodes > 1:
             attempt = self.attach.epoch, run.team.task, run.unit
             self._workers.engage(run.unit, Lead(self.attach.job, attempt, self._contacts[run.unit]))
