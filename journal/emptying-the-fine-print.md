@@ -32,3 +32,5 @@ One of the two losses became a proven limit, and the other is listed as a refusa
 
 Most of what is left is state inside a worker's process that no argument carries. A third pass of special cases is unlikely to end it. Not tried: to find *that* a call
 changed such state, by its dirty pages, and to run only those lines in order in one process. Its difficulty is that every cache fill and first import looks the same.
+
+[A third pass](ending-the-wrong-answers.md) did end the list, with other rules.
