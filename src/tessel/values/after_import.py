@@ -6,6 +6,7 @@ from collections.abc import Callable
 from types import ModuleType
 from typing import Any
 
+END_OF_PANDAS = "pandas.testing"  #: One of the last modules that `import pandas` loads.
 _actions: dict[str, Callable[[Any], None]] = {}
 
 

@@ -40,15 +40,10 @@ _handed_out = weakref.WeakValueDictionary[int, Any]()  # By id.
 _has_locked = False  # Whether pandas has made any array read-only.
 
 
-def begin() -> None:
-    # pandas may be importing NumPy just now. This is one of its last modules.
-    after_import.once("pandas.testing", lambda _: _wrap(sys.modules["pandas"]))
-
-
 def listen(new: Listener) -> None:
     global listener
     listener, hooks.found_apart = new, new.found_apart
-    begin()
+    after_import.once(after_import.END_OF_PANDAS, lambda _: wrap(sys.modules["pandas"]))
 
 
 def was_handed_out(raw: Any) -> bool:
@@ -129,7 +124,7 @@ def _is_users(frame: FrameType) -> bool:
     return is_user_file(frame.f_code.co_filename)
 
 
-def _wrap(pandas: Any) -> None:
+def wrap(pandas: Any) -> None:
     def replace(cls: type, name: str, wrapper: Callable[[Any], Any]) -> None:
         usual = vars(cls)[name]
         native.set_on_class(cls, name, functools.wraps(usual)(wrapper(usual)))

@@ -158,6 +158,7 @@ def gate_imports() -> None:
     importlib.machinery.SourceFileLoader.create_module = _gate_loader  # type: ignore[method-assign,assignment]
     watch_dicts()
     after_import.once("numpy", _begin_census)
+    after_import.once(after_import.END_OF_PANDAS, _watch_columns)
     vars(runpy)["compile"] = _compile_for_runpy
 
 
@@ -170,11 +171,16 @@ def _compile_for_runpy(data: bytes, file: str, mode: str) -> CodeType:
 
 
 def _begin_census(_: object) -> None:
+    """Any of Tessel's modules may be importing NumPy just now, so this can rely on few others."""
     from tessel.objects.renaming.census import census
-    from tessel.objects.sharing import raw_arrays
 
     census()
-    raw_arrays.begin()
+
+
+def _watch_columns(_: object) -> None:
+    from tessel.objects.sharing import raw_arrays  # Not earlier: it imports NumPy.
+
+    raw_arrays.wrap(sys.modules["pandas"])
 
 
 def _gate_loader(loader: Any, spec: importlib.machinery.ModuleSpec) -> types.ModuleType | None:
