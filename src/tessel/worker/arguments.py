@@ -257,11 +257,15 @@ class Arguments(Decoder):
                 found.add(~at)
         return found
 
-    def by_spot(self, unseen: int) -> BySpot:
-        """Return the objects that could have copies, but for those of one input."""
+    def own_objects(self) -> dict[Spot, Any]:
+        """Return those that came with the call, and not in an input."""
         shown = _inside(self._values(), [*self.borrowed, *(self._paths or ())])
         ids = {*map(id, shown), *map(id, self.objects[: self._own])}
-        found = {(0, n): item for n, item in enumerate(self.objects) if id(item) in ids}
+        return {(0, n): item for n, item in enumerate(self.objects) if id(item) in ids}
+
+    def by_spot(self, unseen: int) -> BySpot:
+        """Return the objects that could have copies, but for those of one input."""
+        found = self.own_objects()
         columns = column_arrays(self.objects).items()
         hidden = {(0, n): item for n, item in columns if (0, n) not in found}
         numbered = {id(k.group): k.numbered for k in self._kept.values() if type(k) is Loaded}

@@ -101,6 +101,7 @@ class Executor:
         self._outputs: Outputs
         self._unit: tuple[Body, Inputs]
         self._has_copies = False  # Whether the running task can reach objects that may have some.
+        self._joined = range(0)  # The outputs of the last call that had all its copies joined.
         self._given: tuple[Any, ...] = ()  # The running call's arguments, if all are atoms.
         identity.have_arrived = lambda atoms: origins.has_brought(self._running, self._bound, atoms)
         self._marks: dict[int, literals.Constant] = {}  # For its outputs.
@@ -370,7 +371,11 @@ class Executor:
         """Return the call's arguments, with one object wherever line by line there is one."""
         target, inputs = appended_to(function, plain), [*plain.inputs_taken()]
         unseen = next((~each.position for each in inputs if each.group[0] is target), 0)
-        self._has_copies, objects = marked != {unseen}, plain.by_spot(unseen)
+        self._has_copies = marked != {unseen}
+        joined, self._joined = self._joined, range(0) if unseen else call.outputs
+        if len(call.inputs) == 1 and call.inputs[0] in joined and not plain.own_objects():
+            return plain
+        objects = plain.by_spot(unseen)
         chosen = joining.choose(call.ticket, *self._unit, objects, marked)
         report = self._reporting()
         report.joins = joins.encode(joins.Joined(chosen, unseen))

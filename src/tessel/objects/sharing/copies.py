@@ -164,6 +164,10 @@ class Copies:
 
     def twins(self, inputs: list[int], tokens: Tokens, bases: Bases, unseen: int = 0) -> Twins:
         """Return those among a call's objects, but for any that are at `unseen`."""
+        if len(inputs) == 1 and not tokens:
+            seen = [form.original for each in self._places(inputs[0]).values() for _, form in each]
+            if len({each.anchor[0] if each.anchor else each for each in seen}) == len(seen):
+                return Twins([])
         found = []
         for at, version in enumerate(inputs):
             if ~at != unseen and (holder := self._holders.get(version)):
