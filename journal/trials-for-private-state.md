@@ -27,6 +27,20 @@ Noise needs more care than in a model's trials, since nearly every job now has o
 cold runs and less in a warm one. So one clean run has clocks that jump. An output that only tests a duration against a bound, and
 passes it only when warm, still stops the job once. So may a coarse random one, though it must first agree in six pairs of runs.
 
+## Stops in vain
+
+Correct pandas scripts were sometimes stopped. I expected unstable digests, but about 25 kinds of pandas and xarray result were the same
+warm and cold. A log of each run showed the first cause below. The others came from scripts that were written to look for more.
+
+| Cause | Remedy | Not chosen |
+| --- | --- | --- |
+| A worker digests only its first two calls of a function, and did so in trials too. A kept worker that had also run a call with no library gave no answer. | A trial always has digests. | |
+| An input was never stored, since its maker shared the call's unit. | Those of each function's first two calls are stored and kept, whatever their size. A later call that lacks one is passed over. | Lineage would repeat the maker's effects, and stop if it draws. |
+| `np.empty` and `np.ma.masked_all` can give the same bytes in each new worker, and others in a used one. | Before a stop, one more run has NumPy fill new arrays with other bytes. What a mask leaves visible has its own digest. | glibc's `M_PERTURB` misses NumPy's cache of small blocks. |
+| The script removed a file during the kept worker's run, and wrote the same again. | If two runs found different files, the difference has to show in six more pairs. | Ignoring that run would hide real state. |
+
+So a real stop takes one more run, and a fused chain stores up to two more calls' inputs for each function. Neither was measured.
+
 ## Cost
 
 Seconds for the ensemble alone, on 4 slots and two cores of a machine whose load was 100 to 170. Old is the same code with no trials.

@@ -1,5 +1,7 @@
 """A call that depends on what an earlier one left in a library's caches is found by a trial."""
 
+import dataclasses
+import functools
 import os
 import signal
 import textwrap
@@ -9,7 +11,14 @@ import pytest
 
 from tests.support.cases import lines_named, with_imports
 from tests.support.clusters import running_cluster
-from tests.support.scripts import ORACLE, SCRIPT, assert_same, run_with_oracle, write_files
+from tests.support.scripts import (
+    EMBEDDED,
+    ORACLE,
+    SCRIPT,
+    assert_same,
+    run_with_oracle,
+    write_files,
+)
 
 LIBRARY = """
 import functools, random
@@ -42,12 +51,20 @@ def tables(new=None):
     return len(database().execute("select name from sqlite_master").fetchall())
 """
 AGAIN = "Run the same command again"
+ONE_SLOT = dataclasses.replace(EMBEDDED, env={"TESSEL_SLOTS": "1"})
 
 
 def study(body, before="", calls="[member(m) for m in range(1, 7)]"):
     body = textwrap.indent(body, "    ")
     script = f"{START}{before}\n@task\ndef member(m):\n{body}\nprint({calls})\n"
     return {SCRIPT: with_imports(script), "site-packages/mesh.py": LIBRARY}
+
+
+def check_verdict(runner, tmp_path, files, *, stops):
+    expected, outcome = run_with_oracle(runner, tmp_path, files)
+    assert (AGAIN in outcome.stderr) == stops, str(outcome)
+    outcome = runner.run(tmp_path / "work") if stops else outcome
+    assert (outcome.status, outcome.stdout) == (0, expected.stdout), str(outcome)
 
 
 DEPENDENT = {
@@ -231,7 +248,92 @@ WITH_A_MODEL = {
 def test_a_model_that_allocates_memory_changes_no_verdict(name, cluster, tmp_path):
     stops, body, before = WITH_A_MODEL[name]
     files = study(body, MODEL + before, "[member(m) for m in (1, 2, 3)]")
-    expected, outcome = run_with_oracle(cluster.runner, tmp_path, files)
-    assert (AGAIN in outcome.stderr) == stops, str(outcome)
-    outcome = cluster.runner.run(tmp_path / "work") if stops else outcome
-    assert (outcome.status, outcome.stdout) == (0, expected.stdout), str(outcome)
+    check_verdict(cluster.runner, tmp_path, files, stops=stops)
+
+
+#: A call of `total` fits in one unit with its input's maker, which then need not store that.
+FUSED = """
+@task(duration=0.001)
+def field(gate, m):
+    return np.ones(10**4)
+@task(duration=0.001)
+def total(field, m):
+    return field.sum() * mesh.grid({step})
+gate = task(lambda: time.sleep(0.5))()
+print([total(field(gate, m), m) for m in (1, 2)])
+"""
+
+
+@pytest.mark.parametrize("step", ["m", "1"])
+def test_an_input_that_only_a_tried_call_reads_is_stored(step, cluster, tmp_path):
+    files = study("pass", FUSED.format(step=step), "")
+    check_verdict(cluster.runner, tmp_path, files, stops=step == "m")
+
+
+def test_a_later_call_whose_input_was_not_stored_is_passed_over(tmp_path):
+    """A worker looks at its own first calls, and here it takes the place of one that has ended."""
+    script = f"""{MODEL}
+@task(duration=0.001)
+def step(field, m):
+    return field + (m and __import__("mesh").grid())
+print(step(step(np.ones(10**4), 0), 0).sum(), sync(set_up(1.0)))
+print(step(step(task(lambda: time.sleep(0.5) or np.ones(10**4))(), 0), 1).sum())
+"""
+    check_verdict(ONE_SLOT, tmp_path, study("pass", script, ""), stops=False)
+
+
+@pytest.mark.parametrize("step", ["m", "1"])
+def test_the_kept_worker_may_have_run_a_call_that_reached_no_library(step, tmp_path):
+    before = "apply = task(lambda function, step: function(step))"
+    files = study(
+        "pass", before, f"[sync(apply(m and mesh.grid or abs, {step})) for m in range(3)]"
+    )
+    check_verdict(ONE_SLOT, tmp_path, files, stops=step == "m")
+
+
+UNSET = {
+    "a-small-array": (False, "a = np.empty(50)\na[0] = mesh.grid()"),
+    "a-masked-array": (False, "a = np.ma.masked_all(50)\na[0] = mesh.grid()"),
+    "what-a-mask-leaves-visible": (True, "a = np.ma.masked_all(50)\na[0] = mesh.grid(m)"),
+}
+
+
+@pytest.mark.parametrize("name", UNSET)
+def test_unset_elements_change_no_verdict(name, cluster, tmp_path):
+    stops, body = UNSET[name]
+    litter = "[np.full(50, 1.0 + mesh.is_cold()) for _ in range(20)]"
+    files = study(f"{litter}\n{body}\nreturn a", calls="member(1)[0], member(2)[0]")
+    check_verdict(cluster.runner, tmp_path, files, stops=stops)
+
+
+#: The run on the kept worker waits until the file has gone, and then until it is back.
+MISSES_A_FILE = """def pause(step):
+    if is_warm and os.path.samestat(os.fstat(2), os.stat(os.devnull)):
+        import ctypes
+        ctypes.CDLL(None).prctl(15, f"{step} {PID}".encode())
+        while not os.path.exists(f"{GO}/{step}"):
+            time.sleep(0.01)
+is_warm = not mesh.is_cold()
+pause("gone")
+try:
+    return mesh.grid() * len(Path("in.txt").read_text())
+finally:
+    pause("back")"""
+
+
+def test_a_file_that_is_missing_during_one_run_stops_nothing(cluster, tmp_path):
+    (go := tmp_path / "go").mkdir()
+    before = f"GO, PID = tessel.untracked({str(go)!r}), {os.getpid()}"
+    files = study(MISSES_A_FILE, before, "[sync(member(m)) for m in (1, 2)]")
+    write_files(folder := tmp_path / "work", files | {"in.txt": "."})
+
+    def is_paused(step):
+        return any(p.info["name"] == f"{step} {os.getpid()}" for p in psutil.process_iter(["name"]))
+
+    with cluster.runner.start(folder) as running:
+        for step, old, new in ("gone", "in.txt", "aside"), ("back", "aside", "in.txt"):
+            running.wait_for(functools.partial(is_paused, step), "the trial")
+            (folder / old).rename(folder / new)
+            (go / step).touch()
+        outcome = running.finish()
+    assert (outcome.status, outcome.stdout) == (0, "[6.0, 6.0]\n"), str(outcome)

@@ -153,7 +153,7 @@ class Dispatcher:
     def try_call(self, request: Try, now: float) -> None:
         graph, task = self._graph, self._graph.versions.producer[request.ticket]
         if not request.trial:
-            self._trials.keep_inputs(task)
+            self._outbox.tell(Tried(request.request, b"1" * self._trials.keep_inputs(task)))
             return
         kind, floor = graph.tasks.kind[task], graph.tasks.floor[task]
         host, plan = self._trials.host_for(task, request.trial), self.describe([task])

@@ -17,7 +17,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import accumulate, chain, compress, groupby, repeat
+from itertools import accumulate, chain, compress, groupby, islice, repeat
 
 from tessel.core.blobs import Blobs
 from tessel.core.columns import fill, gather, runs, write
@@ -40,7 +40,7 @@ from tessel.core.tables import (
 )
 from tessel.protocol import ground
 from tessel.protocol.script import window_cost
-from tessel.protocol.work import Kind, Size
+from tessel.protocol.work import HELPER_PREFIX, TRIED_CALLS, Kind, Size
 
 _UNSETTLED = re.compile(b"[^%c%c]" % (DONE, FAILED))
 
@@ -81,6 +81,8 @@ class Graph:
         self.count = 1  #: The next task's number.
         self.tasks.ticket[1] = self.tasks.edges[1] = 1
         self.unfinished: list[int] = []  #: Tasks, by kind.
+        self.early: set[int] = set()  #: The first tasks of the script's kinds; see `core.trials`.
+        self._submitted = Counter[int]()  # By kind.
         self.ready_count = 0
         self.skipped = self.failed = 0
         self.released = 0  #: Bytes of the window.
@@ -188,6 +190,10 @@ class Graph:
         self.count = rows.stop
         for kind, count in counts.items():
             self.unfinished[kind] += count
+            wanted = TRIED_CALLS - self._submitted[kind]
+            if wanted > 0 and not self.kinds[kind].name.startswith(HELPER_PREFIX):
+                self.early.update(islice(compress(rows, map(kind.__eq__, kinds)), wanted))
+            self._submitted[kind] += count
         if done is True:
             self._skip(rows, inputs, needs)
         elif done:
@@ -253,6 +259,14 @@ class Graph:
         """These tasks are in no unit any more, and have to run again."""
         for task in rows:
             self.requeue(task)
+
+    def acquire(self, versions: list[int]) -> None:
+        """Add one reference to each version or blob."""
+        for version in versions:
+            if version < 0:
+                self.blobs.acquire(version)
+            else:
+                self.versions.references[version] += 1
 
     def release(self, versions: list[int]) -> None:
         """Drop one reference to each version or blob."""

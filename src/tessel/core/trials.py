@@ -27,13 +27,15 @@ class Trials:
         is_early = self.kept_on is not None and self._units[kind] <= 2
         return is_early and not self._graph.kinds[kind].name.startswith(HELPER_PREFIX)
 
-    def keep_inputs(self, task: int) -> None:
-        """Until the job ends, since a new kept worker would have to run the call again."""
-        for each in self._graph.inputs(task) if self.has_inputs(task) else ():
-            if each > 0:
-                self._graph.versions.references[each] += 1
-            else:
-                self._graph.blobs.acquire(each)
+    def keep_inputs(self, task: int) -> bool:
+        """Until the job ends, since a new kept worker would have to run the call again.
+
+        Return whether it is to be tried. A later call than its function's first ones, which
+        reached no library, is tried only if it happens to have its inputs still.
+        """
+        if has_inputs := self.has_inputs(task):
+            self._graph.acquire(self._graph.inputs(task))
+        return has_inputs or task in self._graph.early
 
     def has_inputs(self, task: int) -> bool:
         extent, blobs = self._graph.versions.extent, self._graph.blobs

@@ -169,7 +169,10 @@ class Suspect(Message):
 
 
 class Try(Message):
-    """Run a call once more, and store nothing. `Trial.NONE` only keeps its inputs for that."""
+    """Run a call once more, and store nothing.
+
+    `Trial.NONE` only keeps its inputs for that. Its answer is empty if the call gets no trial.
+    """
 
     request: int
     ticket: int

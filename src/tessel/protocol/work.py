@@ -57,6 +57,7 @@ class Setup(Record):
 
 
 HELPER_PREFIX = "tessel."  #: Of the names of the tasks that Tessel itself submits.
+TRIED_CALLS = 2  #: Of each function that can reach private state; see `Trial`.
 REPLAY = "tessel.replay"  #: So start the names of those that read an accumulator, then its logs.
 SHEAF_BYTES = 64 * 1024  #: An operand of this size makes a log large; see `values.sheaves`.
 
@@ -124,6 +125,7 @@ class Trial(IntEnum):
     CLEAN = 2  #: On a new one.
     SKEWED = 3  #: Likewise, with clocks that jump.
     BEFORE_OTHERS = 4  #: On a new one, which is then the kept worker.
+    SOILED = 5  #: On a new one, with other bytes in arrays' unset elements.
 
 
 class Body(Record):

@@ -19,7 +19,6 @@ NOWHERE = ""
 OBJECT, SERIAL = re.compile(r"<object (\d+)>"), re.compile(r"<#([\d.]+)>")
 #: An object of an input is numbered by a multiple of this, plus its own number in that input.
 INPUT_STEP = 2**32
-TRIED_CALLS = 2  #: Of each function that can reach private state.
 
 
 class Variable(NamedTuple):
@@ -152,6 +151,7 @@ class Sample(msgspec.Struct, array_like=True):
     seconds: float
     is_kept: bool = False  #: Whether its process is now the job's kept worker.
     is_random: bool = False  #: Whether it was seen to draw without a seed.
+    files: dict[int, int] = {}  #: Digests: of each undeclared name, and what it found there.
 
 
 class Left(msgspec.Struct, array_like=True):

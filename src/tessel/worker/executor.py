@@ -436,9 +436,9 @@ class Executor:
             if not self._guest.is_untouched():
                 self._is_touched = True
                 self._guest.after_task()
-            if settings.watched or program.caches:
+            if settings.watched or program.caches or self.private.trial:
                 call = self._running
-                if call.ticket <= self.private.bounds[call.kind]:
+                if call.ticket <= self.private.bounds[call.kind] or self.private.trial:
                     self._residue.note_private(call, program, [function, args, kwargs])
             if self._residue.is_compared:
                 self._versions.unstored.difference_update(self._running.outputs)

@@ -11,9 +11,9 @@ from typing import Any
 from tessel.ambient.installed import settings
 from tessel.ambient.installed.surveys import packages_among
 from tessel.intercept.preload import LIBRARY
-from tessel.protocol.work import HELPER_PREFIX, Body, Call, Trial
+from tessel.protocol.work import HELPER_PREFIX, TRIED_CALLS, Body, Call, Trial
 from tessel.values import allocation, caches
-from tessel.values.residue import TRIED_CALLS, Sample
+from tessel.values.residue import Sample
 from tessel.worker import skewing
 from tessel.worker.files.read_once import READ_ONCE
 from tessel.worker.programs import Program
@@ -51,6 +51,8 @@ class Private:
         self.sample, self._in_turn = None, 0
         if self.trial is Trial.SKEWED:
             skewing.begin()
+        elif self.trial is Trial.SOILED:
+            skewing.soil_new_arrays()
         error, nowhere = os.dup(2), os.open(os.devnull, os.O_WRONLY)
         os.dup2(nowhere, 2)
         try:

@@ -2,10 +2,12 @@
 
 import contextlib
 import marshal
+import sys
 from collections.abc import Iterator
 from itertools import islice
 from typing import Any
 
+import numpy as np
 from xxhash import xxh3_64_intdigest as hash64
 
 from tessel.ambient.carried import Carried, checksum
@@ -15,7 +17,7 @@ from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 from tessel.values.report import TaskReport, read_report
 from tessel.values.residue import FRESH, Left, Sample, Start, State, Touches
-from tessel.values.uses import Uses
+from tessel.values.uses import Uses, encode
 from tessel.worker import skewing
 from tessel.worker.entries import Entries
 from tessel.worker.files.view import View
@@ -42,6 +44,7 @@ class Residue:
         self._holders: set[str] = set()
         self._end: State = {}
         self._parts: dict[int, dict[str, int]] = {}  # By version.
+        self._visible: dict[str, int] = {}  # What masks leave of those, for a sample.
         self._has_any = False  # Whether it got or left any.
         self.is_busy = False  #: Whether the call needs `finish`.
         self.is_compared = False  #: Whether its outputs need digests, and so have to be stored.
@@ -95,9 +98,14 @@ class Residue:
 
     def note_output(self, version: int, group: list[Any]) -> None:
         parts = [*islice(_parts_of(group[0], "", set()), _MOST_PARTS + 1)]
-        if 1 < len(parts) <= _MOST_PARTS:
-            with contextlib.suppress(CannotTravel):  # Storing it will say so.
+        with contextlib.suppress(CannotTravel):  # Storing it will say so.
+            if 1 < len(parts) <= _MOST_PARTS:
                 self._parts[version] = {name: codec.fingerprint(part) for name, part in parts}
+            for name, part in parts if self.private.holders and "numpy.ma" in sys.modules else ():
+                if type(part) is np.ma.MaskedArray:
+                    self._visible[f"visible {version}{name}"] = codec.fingerprint(
+                        part.view().filled()
+                    )
 
     def finish(
         self, call: Call, kind: Kind, seconds: float, report: TaskReport, outputs: Outputs
@@ -142,19 +150,21 @@ class Residue:
         self._carried.unfit, self.entries.unfit, self._touches = [], [], None
         self.entries.made, self.entries.opened, self.entries.emptied = {}, {}, {}
         self.is_busy = self.is_compared = self._has_any = False
-        self.private.holders = []
+        self.private.holders, self._visible = [], {}
 
     def _sample(
         self, call: Call, seconds: float, report: TaskReport, outputs: Outputs
     ) -> Sample | None:
         is_unfollowed = report.uses and any(read.program for read in report.uses.reads)
         # Libraries log as they start up, which each worker's do.
-        made = dict(self._digests(call, report, outputs, has_logs=False))
+        made = dict(self._digests(call, report, outputs, has_logs=False)) | self._visible
         if sample := self.private.finish(
             call, seconds, made, may_repeat=not is_unfollowed, is_spent=self._carried.is_spent
         ):
             told = marshal.loads(report.printed) if report.printed else ()
             sample.is_random = skewing.has_drawn or any(piece[:1] == ("saw",) for piece in told)
+            reads = report.uses.reads if report.uses else []
+            sample.files = {hash64(read.name): hash64(encode(read.sight)) for read in reads}
         return sample
 
     def _digests(

@@ -3,7 +3,7 @@
 #: though no trial did. `--check` finds it. The same goes for where a library [keeps its caches](libraries.md#from-one-task-to-another),
 #: and for a cached object that cannot be pickled. There the result can also vary between runs, and `--check` can miss it.
 #: Those trials have only each task's first two calls, and none that uses a server, a helper or an untracked path.
-#: They cannot judge an output that also holds a time. Set everything up in each call.
+#: They cannot judge an output that also holds a time or unset elements. Set everything up in each call.
 #: Shows: another stdout: exit status 0
 """A cached object gives its last call's argument to only one call, which has no trial."""
 

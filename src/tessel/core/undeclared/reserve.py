@@ -2,7 +2,8 @@
 
 What untrusted lines may need is kept whatever it takes: if space is short, the oldest task runs,
 and its retirement frees some. Only if even that task finds no room does any of it go. The stored
-inputs of other units are kept too, within a limit.
+inputs of other units are kept too, within a limit. Those of a function's first calls are kept
+without one, since a trial may need them; see `core.trials`.
 """
 
 import heapq
@@ -56,7 +57,10 @@ class Reserve:
 
     def prepare(self, plan: Plan) -> None:
         """Have a unit store those of its own outputs that will be kept."""
-        if plan.body.unstored and (kept := self.would_keep(plan.tasks)):
+        if not plan.body.unstored:
+            return
+        early = self._graph.early.intersection(plan.tasks)
+        if kept := self.would_keep(plan.tasks).union(*map(self._graph.inputs, early)):
             plan.body.unstored = [version for version in plan.body.unstored if version not in kept]
 
     def note(self, rows: Sequence[int], reports: list[int], *, is_skipped: bool) -> None:
@@ -72,6 +76,8 @@ class Reserve:
             self._doubts.note(rows, doubted) if doubted or self._doubts.any else ()
         ):
             self._keep(self._needed, until, 0, self._stored(needed))
+        for task in graph.early.intersection(users):
+            self._keep_for_trial(task)
         if self._order.is_waiting and rows:
             self._keep_spare(rows)
         self.replaced.review(rows)
@@ -102,6 +108,11 @@ class Reserve:
         for _, _, kept in self._needed:
             graph.release([version for version in kept if version >= first])
             kept[:] = [version for version in kept if version < first]
+
+    def _keep_for_trial(self, task: int) -> None:
+        graph, read = self._graph, self._graph.inputs(task)
+        blobs = [each for each in read if each < 0 and graph.blobs.exists(each)]
+        self._keep(self._needed, graph.tasks.ticket[task], 0, blobs + self._stored(read))
 
     def _keep_spare(self, unit: Sequence[int]) -> None:
         """Whole units, since an input from within one was never stored."""
@@ -142,8 +153,7 @@ class Reserve:
     def _keep(self, lots: _Lots, until: int, size: int, kept: list[int]) -> None:
         if kept:
             self._room -= size
-            for version in kept:
-                self._graph.versions.references[version] += 1
+            self._graph.acquire(kept)
             heapq.heappush(lots, (until, size, kept))
 
     def _release(self, lots: _Lots, ticket: float) -> None:

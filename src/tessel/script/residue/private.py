@@ -12,10 +12,10 @@ from collections import Counter
 from collections.abc import Callable
 
 from tessel.client.link import Link
-from tessel.protocol.script import Report, Try
-from tessel.protocol.work import Trial
+from tessel.protocol.script import Report
+from tessel.protocol.work import TRIED_CALLS, Trial
 from tessel.usercode.sites import Site, Sites
-from tessel.values.residue import TRIED_CALLS, Sample, decode_sample
+from tessel.values.residue import Sample, decode_sample
 
 _NOTE = "residue.private "
 _PAUSES = 0, 0, 0.5, 2, 8  # Before each attempt at one run. An input may be out of reach for now.
@@ -62,7 +62,9 @@ class Private:
         (report, code, sample), self._due, self._failed = self._due, None, None
         self._ticket, self._chores = report.ticket, (meanwhile, is_due)
         key, is_skipped = f"{_NOTE}{code:x} {self._calls[code]}", report.floor < 0
-        self._link.tell(Try(0, report.ticket, Trial.NONE))
+        if not self._link.try_call(report.ticket, Trial.NONE, *self._chores):
+            self._passed = report.ticket
+            return
         if is_skipped and key in self._link.ready().notes:
             self._first = 0
         elif self._passes(sample, is_on_kept_worker=sample.is_kept and not is_skipped):
@@ -81,13 +83,18 @@ class Private:
             # Clean runs come before and after, so that a file which changes meanwhile is noise.
             clean = self._run(Trial.CLEAN) if sample.first else sample
             after = self._run_after_others() if self._earlier else sample
-            return not self._depends(clean, _unlike(clean, after))
+            return not self._depends(clean, after)
         except _NoAnswer:
             return False
 
-    def _depends(self, clean: Sample, parts: set[str]) -> bool:
-        """Say whether any of these parts of a call's outputs differs by more than chance."""
-        is_random = False
+    def _depends(self, clean: Sample, after: Sample) -> bool:
+        """Say whether any part of a call's outputs differs by more than chance."""
+        parts = _unlike(clean, after)
+        # The script goes on meanwhile, and may remove a file and then write the same again.
+        has_other_files = any(
+            after.files.get(name, own) != own for name, own in clean.files.items()
+        )
+        is_random = has_other_files
         for count in range(_PAIRS):
             if not parts or (count >= _CLEAN_RUNS and not is_random):
                 break
@@ -95,8 +102,10 @@ class Private:
             parts -= _unlike(clean, again)
             is_random |= again.is_random or bool(count and _unlike(clean, again))
             if parts and is_random:
+                if has_other_files:  # That run is void, so the next must not find what it left.
+                    self._first = 0
                 parts &= _unlike(clean, self._run_after_others())
-        return bool(parts)
+        return bool(parts and parts - _unlike(clean, self._run(Trial.SOILED)))
 
     def _run_after_others(self) -> Sample:
         if not self._earlier:
