@@ -58,7 +58,7 @@ def _change(original: Callable[[], None]) -> None:
     if not hooks.in_worker:
         on_change()
     elif _is_captured() and "" not in told:
-        frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
+        frames = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
         importing = (each for each in frames if each.f_code.co_name == "<module>")
         names = (str(each.f_globals.get("__name__")) for each in importing)
         module = next((name for name in names if name != "__main__"), "")

@@ -39,7 +39,7 @@ def is_own_error(error: BaseException | None) -> bool:
         return False
     stopping = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
     handlers = [getattr(signal.getsignal(number), "__code__", None) for number in stopping]
-    frames = [*traceback.walk_tb(error.__traceback__), *traceback.walk_stack(sys._getframe())]
+    frames = [*traceback.walk_tb(error.__traceback__), *traceback.walk_stack(sys._getframe(1))]
     return not any(frame.f_code in handlers and _was_signalled(frame) for frame, _ in frames)
 
 

@@ -27,7 +27,8 @@ def watch() -> None:
         is_users = type(item) is FunctionType and _is_users(item.__code__)
         if is_users and (code := identity.watch_all(item.__code__)) is not item.__code__:
             item.__code__ = code
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    # A frame in its own variable would keep the first call's arguments until a collection.
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
     for frame in reversed([*itertools.takewhile(_may_go_on, frames)]):
         if _is_users(frame.f_code) and identity_tests(frame.f_code):
             _Tracer(frame.f_code).enter(frame)

@@ -121,7 +121,7 @@ class Sites:
             site.after_call()
         if caller in self.mapping:
             # A library that maps gets the first exception anyway, and its handlers are many.
-            caller = sys._getframe() if site.writes else caller
+            caller = sys._getframe(1) if site.writes else caller
         elif site.is_direct:
             return True
         elif looks.must_wait():
