@@ -171,7 +171,8 @@ def reachable(
 
 def packages_among(values: list[Any]) -> set[str]:
     """Return the packages of some values, and of the objects inside them."""
-    objects = reachable(values)
+    # A user's cache is wrapped by Tessel, whose classes lead to the packages that it uses itself.
+    objects = reachable(values, _own_classes(len(sys.modules)))
     kinds = {type(each): each for each in objects}.values()
     return {*map(packages.of, (*values, *kinds, *filter(callable, objects)))} - {""}
 
