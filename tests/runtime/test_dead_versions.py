@@ -95,3 +95,20 @@ def test_a_loop_that_makes_more_than_the_stores_hold_ends(loop, tmp_path):
     with running_cluster(tmp_path / "cluster", 2, 1, ["--store-size", "30MB"]) as cluster:
         outcome = cluster.runner.run(work)
     assert (outcome.status, outcome.stdout) == (0, "66\n"), str(outcome)
+
+
+def test_a_resume_makes_the_synced_values_again_that_gave_way(tmp_path):
+    loop = """
+state = None
+for number in range(12):
+    total += int(sync(state := step(number, state))[0])
+    state = step(0, state)
+assert os.path.exists("../go"), "stop here"
+"""
+    write_files(work := tmp_path / "work", {SCRIPT: f"{TASKS}{loop}print(total)"})
+    with running_cluster(tmp_path / "cluster", 2, 1, ["--store-size", "40MB"]) as cluster:
+        first = cluster.runner.run(work)
+        assert "no longer kept" in first.stderr and "stop here" in first.stderr, str(first)
+        (tmp_path / "go").touch()
+        outcome = cluster.runner.run(work)
+    assert (outcome.status, outcome.stdout) == (0, "66\n"), str(outcome)

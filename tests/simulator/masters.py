@@ -9,7 +9,7 @@ from tessel.core.hosts import Halt, Host
 from tessel.core.master import Master, Spool
 from tessel.master.caretaker import Caretaker
 from tessel.protocol import script
-from tessel.protocol.nodes import Attach, Attached, FromNode, Read, Reply, Stop
+from tessel.protocol.nodes import Attach, Attached, Echo, FromNode, Read, Reply, Stop
 from tessel.protocol.work import Define, Kind, Setup
 from tessel.store.parts import make_part, read_private
 from tessel.store.shelf import Shelf
@@ -94,7 +94,7 @@ class CaretakerProcess(_Dialing):
 class Run(_Dialing):
     """One run of the script, with its master."""
 
-    expected = Read
+    expected = Read | Echo
 
     def __init__(self, world, program):
         self.job = job = world.heads.open(world.user)
@@ -126,10 +126,13 @@ class Run(_Dialing):
         self.every(world.tick_seconds, self.master.tick)
 
     def accept(self, end):
-        end.on_close = lambda: None
-        end.on_message = lambda read: self._transfers.serve(
-            read, lambda data: end.send(Reply(read.request, data))
-        )
+        def serve(asked):
+            if isinstance(asked, Echo):
+                end.send(Reply(asked.request, b"here"))
+            else:
+                self._transfers.serve(asked, lambda data: end.send(Reply(asked.request, data)))
+
+        end.on_close, end.on_message = lambda: None, serve
 
     def append(self, index, entry):
         def answered(outdated):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulator import network
 from tests.simulator.program import Call, Program
 from tests.simulator.world import World, scaled_down
 
@@ -34,3 +35,45 @@ def test_the_largest_group_finishes_the_job(groups, seed, tmp_path):
         assert world.clock.run_until(lambda: world.run.finished, 200), world.run.error
         idle = [name for name, host in hosts.items() if host.cut_off]
         assert len(idle) <= sum(sorted(map(len, groups))[:-1])
+
+
+@pytest.mark.parametrize("barred", ["0", "0123"])
+def test_a_node_that_cannot_connect_to_the_script_gets_no_work(barred, tmp_path, monkeypatch):
+    def ask(peers, address, message, answer, with_a_way=network.Peers.ask):
+        if peers._process.name in barred and world.listeners.get(address) is world.run:
+            peers._process.after(5, lambda: answer(None))
+        else:
+            with_a_way(peers, address, message, answer)
+
+    monkeypatch.setattr(network.Peers, "ask", ask)
+    with scaled_down():
+        world, steps = World(0, tmp_path, nodes=4), []
+        for number in range(20):
+            steps.append(("put", bytes([number]) * 50_000))
+            steps += [("call", Call(0, b"%d" % n, (-1 - number,), (1,), 0.2)) for n in range(8)]
+            steps.append(("sync", [16 * number + 2 * n for n in range(1, 9)]))
+        world.store_bytes, world.program = 10**9, Program(steps, 10**9, varies=False)
+        world.start_run()
+        if len(barred) == 1:
+            assert world.clock.run_until(lambda: len(world.run.synced) > 100, 30), world.run.error
+            barred, host = "", world.run.master.copies.hosts["0"]
+            assert world.clock.run_until(lambda: not host.suspect, 60)
+        else:
+            world.clock.run_until(lambda: not world.run.alive, 200)
+            assert "cannot fetch the script's values" in str(world.run.error)
+
+
+def test_a_wait_for_the_rest_of_the_nodes_is_not_called_a_lack_of_two(tmp_path):
+    with scaled_down():
+        world, notices = World(0, tmp_path, nodes=4), []
+        world.store_bytes, world.program = 10**9, ring(6, 8)
+        world.start_run()
+        assert world.clock.run_until(lambda: world.run.synced, 60)
+        master, links = world.run.master, [(name, world.run.name) for name in "0123"]
+        master.outbox.notify = notices.append
+        world.cuts.update(links)
+        assert world.clock.run_until(lambda: not master.copies.hosts, 60)
+        world.clock.run_until(bool, world.clock.now + 5)
+        world.cuts.subtract(links[:2])
+        assert world.clock.run_until(lambda: master.roster.has_enough, 60)
+        assert not [text for text in notices if "2 can be reached" in text]

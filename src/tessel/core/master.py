@@ -437,6 +437,7 @@ class Master:
                 self.copies.changed(pack)
 
     def _on_blob_out_of_reach(self, host: Host) -> None:
+        self._reach.suspect_way_to(self._spool.address, host, self.now)
         if self._is_stuck(self.now):
             address = "{}:{}".format(*self._spool.address)
             raise Halt(

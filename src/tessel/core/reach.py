@@ -3,7 +3,8 @@
 Finding that out with a unit costs the job several timeouts each time. So a node that is party to a
 failed transfer becomes a *suspect*: it gets no work, and is the last choice for anything else,
 until a probe has gone both ways between it and a peer. For the innocent that takes a round trip.
-Where the cluster has split, the peer must be on the side that carries on.
+Where the cluster has split, the peer must be on the side that carries on. A node that could not
+fetch from the master must reach that instead.
 """
 
 import heapq
@@ -14,6 +15,7 @@ from dataclasses import dataclass, field
 from tessel.core.hosts import Host
 from tessel.core.splits import Splits
 from tessel.core.step import Outbox
+from tessel.protocol.framing import Address
 from tessel.protocol.nodes import Probe
 
 _PEERS_A_PROBE = 3
@@ -28,6 +30,7 @@ class _Case:
     probes: int = 0
     peers: list[Host] = field(default_factory=list)  # Those of the latest probe.
     side: set[Host] = field(default_factory=set)  # It must reach one of these, if any is sound.
+    master: Address | None = None  # Or else this.
 
 
 class Reach:
@@ -46,6 +49,12 @@ class Reach:
             host.suspect, self._cases[host] = True, _Case(now + _NOTICE_SECONDS)
             self._probe(host)
 
+    def suspect_way_to(self, master: Address, host: Host, now: float) -> None:
+        """Two nodes are left to try, so that the job stops if none has a way."""
+        if not host.suspect and sum(not other.suspect for other in self._hosts.values()) > 2:
+            host.suspect, self._cases[host] = True, _Case(now + _NOTICE_SECONDS, master=master)
+            self._probe(host)
+
     def on_probed(self, host: Host, reached: bool, now: float) -> None:
         case = self._cases[host]
         if reached:
@@ -57,9 +66,10 @@ class Reach:
         host.cut_off = bool(case.side) or (len(sound) >= 2 and not sound.isdisjoint(case.peers))
         if now >= case.notice_at:
             case.notice_at = math.inf
+            others = "the script's machine" if case.master else "the other nodes"
             self._outbox.notify(
-                f"node {host.member.name} and the other nodes cannot reach each other, so it gets"
-                " no work until they can"
+                f"node {host.member.name} and {others} cannot reach each other, so it gets no work"
+                " until they can"
             )
 
     def tick(self, now: float) -> list[Host]:
@@ -77,6 +87,10 @@ class Reach:
 
     def _probe(self, host: Host) -> None:
         case = self._cases[host]
+        if case.master:
+            case.probe_at = math.inf
+            self._outbox.send(host, Probe([case.master]))
+            return
         case.probes += 1
         case.side = {other for other in case.side if other.alive and not self._keeps_failing(other)}
         case.peers = heapq.nsmallest(

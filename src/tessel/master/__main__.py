@@ -180,13 +180,15 @@ class MasterProcess:
         peers = Peers(credentials, on_answer=self._request_advance)
         transfers = Transfers(job.id, shelf, peers)
 
-        def serve(connection: Connection, request: nodes.Read | Find) -> None:
+        def serve(connection: Connection, request: nodes.Read | nodes.Echo | Find) -> None:
             def answer(data: bytes | None) -> None:
                 connection.send(nodes.Reply(request.request, data))
 
             if isinstance(request, Find):
                 self._finders.append(answer)
                 self.to_script(request)
+            elif isinstance(request, nodes.Echo):
+                answer(b"here")
             elif self._master and request.extent.pack == nodes.lent_pack(job.epoch):
                 stretch = self._loans.stretch_for(request)
                 answer(peers.offer(stretch) if stretch else None)
@@ -199,7 +201,8 @@ class MasterProcess:
         host = await self._heads.local_host()
         if is_loopback(host):  # A head's name may mean that on its own machine alone.
             host = own_address([head.host for head in cluster.settings().heads if head.host])
-        _, port = await listen((host, 0), credentials, nodes.Read | Find, opened, peers.give)
+        expected = nodes.Read | nodes.Echo | Find
+        _, port = await listen((host, 0), credentials, expected, opened, peers.give)
         spool = Spool((host, port), shelf, transfers)
         ignored = ignored_variables(start.setup.environment, ())
         kinds = processor.kind(), bool(ignored.fullmatch(processors.NAME))
