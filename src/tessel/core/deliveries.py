@@ -74,12 +74,8 @@ class Deliveries:
     def fetch(self, fetch: Fetch) -> None:
         self._lineage.may_revoke &= not fetch.optional
         if not fetch.passing:
-            self.synced.keep(fetch.versions)
+            self.synced.hold(fetch.versions)
         self.requests.append(_Request(fetch))
-
-    def make_room(self) -> None:
-        in_use = {version for request in self.requests for version in request.fetch.versions}
-        self.synced.give_way(self._copies.live_bytes, in_use)
 
     def release(self, request: int) -> None:
         """Erase our copies of what a request needed, unless another needs them too."""
@@ -96,6 +92,8 @@ class Deliveries:
         finished = [request for request in self.requests if self._advance(request)]
         for request in finished:
             self.requests.remove(request)
+            if not request.fetch.passing:
+                self.synced.keep(request.fetch.versions)
             if request.plain and request.fetch.request in self._borrowed:
                 self.release(request.fetch.request)
         return [request.fetch.request for request in finished]
@@ -175,6 +173,7 @@ class Deliveries:
                 return
             if self._order.withholds(versions.producer[version]):
                 return
+            self.synced.hold([version])
             self.synced.keep([version])
             yield data[start : start + versions.size[version]]
 

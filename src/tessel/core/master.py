@@ -470,9 +470,8 @@ class Master:
             )
         if self._setbacks.are_lasting:
             self._reserve.give_way()
-        is_dire = self._setbacks.are_hopeless(self.dispatcher.units.values(), patience=1 / 3)
-        if is_dire or self.deliveries.synced.has_given_way:
-            self.deliveries.make_room()
+        if self._setbacks.are_hopeless(self.dispatcher.units.values(), patience=1 / 3):
+            self.deliveries.synced.give_way(self.copies.live_bytes)
 
     def _is_stuck(self, sent_at: float) -> bool:
         """Note a setback. Return whether they keep coming, with nothing done or under way."""
