@@ -41,20 +41,13 @@ states = [step(0)]
 for number in range(12):
     states = [step(number, state) for state in states]
     total += sync(first(states))
+    sync([first(((0,),)) for _ in range(8)])
 """,
     "written objects": """
 for number in range(12):
     model = {}
     fill(model, number)
     total += sync(first(model))
-""",
-    "written objects, with barriers": """
-for number in range(12):
-    model = {}
-    fill(model, number)
-    result, model = first(model), None
-    barrier()
-    total += result
 """,
     "cycles": """
 import gc

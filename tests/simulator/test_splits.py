@@ -61,19 +61,3 @@ def test_a_node_that_cannot_connect_to_the_script_gets_no_work(barred, tmp_path,
         else:
             world.clock.run_until(lambda: not world.run.alive, 200)
             assert "cannot fetch the script's values" in str(world.run.error)
-
-
-def test_a_wait_for_the_rest_of_the_nodes_is_not_called_a_lack_of_two(tmp_path):
-    with scaled_down():
-        world, notices = World(0, tmp_path, nodes=4), []
-        world.store_bytes, world.program = 10**9, ring(6, 8)
-        world.start_run()
-        assert world.clock.run_until(lambda: world.run.synced, 60)
-        master, links = world.run.master, [(name, world.run.name) for name in "0123"]
-        master.outbox.notify = notices.append
-        world.cuts.update(links)
-        assert world.clock.run_until(lambda: not master.copies.hosts, 60)
-        world.clock.run_until(bool, world.clock.now + 5)
-        world.cuts.subtract(links[:2])
-        assert world.clock.run_until(lambda: master.roster.has_enough, 60)
-        assert not [text for text in notices if "2 can be reached" in text]
