@@ -46,8 +46,16 @@ leftovers. That held for every large output, and for a small one if it was writt
 or `utime` also made the observer forget the time, which hid any later edit that kept the size.
 
 Now the observer remembers both when a file is moved in, and takes the time again after such a call (0 of 80). That is one more `statx`
-for each; it was not timed. A file that is still open when the script moves it in is left out, since it may be written through a mapping.
+for each; it was not timed.
 Hashing at publication would also catch an edit that keeps size and time, but would read every output once more.
+
+At first that left out the files in a folder that the script moves in, and a file that is open as it moves (9 of 14 edits were undone).
+Now the observer walks the whole folder, at one `statx` an entry, and takes size and time again after each write through a descriptor from
+before the move. Neither was timed. A write through a mapping or stream from before the move looks like a stranger's, so the resume asks.
+Excusing it would excuse the stranger's too.
+
+Still open, with or without a move, is `edit_of_streamed_or_open_file_undone`. The observer never learns that a stream or mapping has gone,
+and takes any other file's time only as it is closed. Asking about all those files would stop each resume of a script that calls `np.save`.
 
 ## Databases
 

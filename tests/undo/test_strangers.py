@@ -338,7 +338,65 @@ def test_a_file_is_still_known_after_it_was_dated_or_moved_in(project, script, i
         project.run()
 
 
-def test_a_file_that_is_moved_in_while_mapped_stays_the_jobs(project):
+AWAY = """
+import mmap
+(away := Path(os.environ["CONTROL"], "away")).joinpath("deep").mkdir(parents=True, exist_ok=True)
+(path := away / {name!r}).write_text("ours"); os.utime(path, (1, 1))
+"""
+MOVE_FOLDER, MOVE_FILE = 'away.rename("out")', 'os.mkdir("out"); path.rename("out/a")'
+OPEN, WRITE = 'file = open(path, "r+b", buffering=0)', 'file.write(b"more")'
+
+
+@pytest.mark.parametrize("edit", ["none", "in place", "replaced"])
+@pytest.mark.parametrize(
+    ("name", "script"),
+    [
+        pytest.param("a", MOVE_FOLDER, id="in a folder"),
+        pytest.param("deep/a", MOVE_FOLDER, id="deep in a folder"),
+        pytest.param("deep/a", f"{OPEN}; {MOVE_FOLDER}; {WRITE}", id="open in a folder"),
+        pytest.param("a", f"{OPEN}; {MOVE_FILE}; file.close()", id="closed later"),
+        pytest.param("a", f"{OPEN}; {MOVE_FILE}; {WRITE}", id="written later"),
+        pytest.param("a", f'{OPEN.replace("r+", "a")}; {MOVE_FILE}; {WRITE}', id="appended later"),
+        pytest.param("a", f"{OPEN}; view = mmap.mmap(file.fileno(), 0); {MOVE_FILE}", id="mapped"),
+    ],
+)
+def test_an_edit_of_what_was_moved_in_is_known(project, name, script, edit):
+    path = project / "out" / name
+
+    def change():
+        status, draft = path.stat(), project.top / "draft" if edit == "replaced" else path
+        draft.write_text("x" * status.st_size)
+        os.utime(draft, ns=(status.st_mtime_ns + 10**9,) * 2)
+        draft.replace(path)
+
+    project.write(f"{AWAY.format(name=name)}{script}\nif not run.is_resumed: {PAUSE}")
+    stop_after(project, change if edit != "none" else lambda: None)
+    if edit == "none":
+        project.run()
+        assert not project.saved()
+    else:
+        assert f"--keep {path}." in project.refusal()
+
+
+@pytest.mark.parametrize("is_added", [False, True])
+def test_the_jobs_changes_deep_in_a_moved_in_folder_are_told_from_an_addition(project, is_added):
+    changes = f"""
+(away / "deep/b").touch(); (cache := away / "deep/__pycache__").mkdir(); (cache / "c").touch()
+{MOVE_FOLDER}
+subprocess.run("cd out/deep; echo 1 >> a; sed -i s/1/2/ a; rm b; touch c", shell=True, check=True)
+Path("out/deep/__pycache__/c").write_text("untracked")
+if not run.is_resumed: {PAUSE}"""
+    project.write(AWAY.format(name="deep/a") + changes)
+    stop_after(project, lambda: is_added and (project / "out/deep/plot").write_text("mine"))
+    if is_added:
+        assert f"has added {project / 'out/deep/plot'} to a folder" in project.refusal()
+    else:
+        project.run()
+        assert (project.read("out/deep/a"), project.saved()) == ("ours2\n", [])
+
+
+def test_a_write_through_a_mapping_from_before_the_move_is_asked_about(project):
+    """Someone else's would look the same."""
     project.write(
         """
         import mmap
@@ -349,7 +407,8 @@ def test_a_file_that_is_moved_in_while_mapped_stays_the_jobs(project):
         """
     )
     project.stop()
-    project.run()
+    assert "out, and so has someone else" in project.refusal()
+    project.run("--undo")
     assert project.read("out") == "more"
 
 

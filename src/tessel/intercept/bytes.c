@@ -381,22 +381,30 @@ int before_cloning(Call *call, const long with[6]) {
     return before_write(call, find_file_call(SYS_pwrite64), (long[6]){with[0], 0, size, range.dest_offset});
 }
 
+static void remember_writes(Inode *inode, int file) {
+    struct statx status;
+    if (inode->is_dirty && !inode->is_blind && !inode->writers && !describe(file, "", 0, &status) &&
+        !(inode->is_known && inode->size != (long)status.stx_size))
+        remember_content(inode, &status);
+}
+
 void after_write(Call *call, long result) {
     if (call->ending == ENDS_APPEND)
         after_append(call, result);
     else
         __atomic_sub_fetch(&call->inode->writers, 1, __ATOMIC_ACQ_REL);
+    if (call->inode->is_moved_in && take_log_lock()) {
+        remember_writes(call->inode, call->at);
+        give_log_lock();
+    }
 }
 
 /* Remembers how the job leaves a file that it has written. */
 void before_close(int file) {
     int flags = 0;
-    struct statx status;
     Inode *inode = enter(file, &flags);
     if (!inode)
         return;
-    if (inode->is_dirty && !inode->is_blind && !inode->writers && !describe(file, "", 0, &status) &&
-        !(inode->is_known && inode->size != (long)status.stx_size))
-        remember_content(inode, &status);
+    remember_writes(inode, file);
     give_log_lock();
 }

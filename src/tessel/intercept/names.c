@@ -47,12 +47,18 @@ bool has_other_holder(const Site *site) {
     return left && left != holder_of(site);
 }
 
+/* Whether the job has made this folder or moved it in, so that all its own entries are known. */
+bool is_own_folder(const struct statx *status) {
+    const Inode *inode = find_inode(status);
+    return inode && (inode->is_moved_in || is_new(status, LOG));
+}
+
 /* Before the job changes what has this name. */
 static void check_name(const Site *site) {
     if (has_other_holder(site)) {
         Name *name = name_of(site);
         add_record(LOG, THEIR_CHANGE, site->path,
-                   (Facts){.a = name->made[LOG] || is_new(&site->folder, LOG), .c = 1});
+                   (Facts){.a = name->made[LOG] || is_own_folder(&site->folder), .c = 1});
         name->holder = holder_of(site);
         sync_log();
     }
@@ -279,17 +285,52 @@ static bool is_same_device(const Site *one, const Site *other) {
            one->folder.stx_dev_minor == other->folder.stx_dev_minor;
 }
 
-/* What comes along in a folder from an untracked place must not pass for a stranger's addition. */
-static int meet_entry(const struct dirent64 *entry, void *folder) {
-    char path[PATH_MAX];
-    struct statx status;
-    if (snprintf(path, sizeof path, "%s/%s", (char *)folder, entry->d_name) < (int)sizeof path &&
-        !describe(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, &status) && !is_dots(entry->d_name))
-        inode_of(&status);
+/* A file comes from an untracked place, and may be open. Writes through a mapping or stream that
+ * was made there cannot be told from a stranger's, so a resume asks about those too. */
+static void meet_file(Inode *inode, const struct statx *status) {
+    remember_content(inode, status);
+    inode->is_moved_in = true;
+}
+
+typedef struct {
+    Site *from;
+    char *to;
+} Move;
+
+static void meet_folder(Move *move);
+
+/* Leaves the move as it found it, so that a deep tree needs no more paths on the stack. */
+static int meet_entry(const struct dirent64 *entry, void *context) {
+    Move *move = context;
+    Site *site = move->from;
+    size_t from = strlen(site->path), to = strlen(move->to);
+    if (is_dots(entry->d_name) || (from > to ? from : to) + strlen(entry->d_name) + 2 > PATH_MAX)
+        return 0;
+    struct statx above = site->folder;
+    site->folder = site->self;
+    sprintf(site->path + from, "/%s", entry->d_name);
+    strcpy(move->to + to, site->path + from);
+    if (is_tracked_path(move->to) && !describe(AT_FDCWD, site->path, AT_SYMLINK_NOFOLLOW, &site->self)) {
+        Inode *inode = inode_of(&site->self);
+        name_of(site)->holder = inode->serial;
+        if (!inode->is_tracked)
+            inode->rules = -1; /* The next write through a descriptor decides that again. */
+        if (is_folder(site))
+            meet_folder(move);
+        bool is_edited = site->self.stx_nlink > 1 && has_other_content(site); /* By another name. */
+        if (S_ISREG(site->self.stx_mode) && !is_edited)
+            meet_file(inode, &site->self);
+    }
+    site->self = site->folder, site->folder = above;
+    site->path[from] = move->to[to] = 0;
     return 0;
 }
 
-static bool may_be_open(const Site *site);
+/* What comes along in a folder from an untracked place is the job's, as it is now. */
+static void meet_folder(Move *move) {
+    bool is_listed = !each_entry(move->from->path, meet_entry, move);
+    inode_of(&move->from->self)->is_moved_in = is_listed;
+}
 
 int before_rename(Call *call, int at, const char *path, int to_at, const char *to_path, int flags) {
     Site from, to;
@@ -316,10 +357,9 @@ int before_rename(Call *call, int at, const char *path, int to_at, const char *t
         /* An old file may become another on an overlay. Nothing is to be learnt of a new one. */
         call->path = from.is_tracked && is_new(&from.self, LOG) && !*call->records ? NULL : to_path;
         call->inode = from.is_tracked ? inode_of(&from.self) : NULL;
-        call->is_complete = call->is_birth && S_ISREG(from.self.stx_mode) &&
-                            (strstr(from.path, STORE_NAME) || !may_be_open(&from));
+        call->moves_file_in = call->is_birth && S_ISREG(from.self.stx_mode);
         if (call->is_birth && is_folder(&from))
-            each_entry(from.path, meet_entry, from.path);
+            meet_folder(&(Move){&from, to.path});
     }
     if (from.is_tracked) {
         check_name(&from);
@@ -528,8 +568,8 @@ static Inode *welcome(Call *call, const struct statx *status) {
     }
     if (call->is_birth && S_ISDIR(status->stx_mode) && *shared->last_folder.path)
         shared->last_folder.inode = status->stx_ino;
-    if (call->is_complete)
-        remember_content(inode, status);
+    if (call->moves_file_in)
+        meet_file(inode, status);
     inode->is_tracked = true;
     inode->rules = shared->rules;
     return inode;
@@ -576,4 +616,6 @@ void after_open(Call *call, int file) {
     after_naming(call, file);
     if (file >= 0 && call->inode && call->is_birth)
         call->inode->is_dirty = true;
+    if (file >= 0 && call->inode)
+        call->inode->is_moved_in = false;
 }

@@ -259,9 +259,9 @@ bool tessel_log_look_on(const char *run) {
     return !open_logs(run, ONLOOKER);
 }
 
-/* Whether someone else has put this into a folder that the run made. */
+/* Whether someone else has put this into a folder that the run made or moved in. */
 static bool is_added(const Site *site) {
-    return site->is_tracked && site->self.stx_mode && !find_inode(&site->self) && is_new(&site->folder, LOG);
+    return site->is_tracked && site->self.stx_mode && !find_inode(&site->self) && is_own_folder(&site->folder);
 }
 
 bool tessel_log_has_changed(const char *path) {

@@ -101,6 +101,7 @@ typedef struct {
     bool is_known, is_dirty;
     bool is_spared; /* It is a recorded call's output, and is kept if it loses its name. */
     bool is_blind;  /* The job may write it with no call that is seen. */
+    bool is_moved_in; /* From an untracked place, and it has not been opened to write since. */
 } Inode;
 
 /* A name in a folder. */
@@ -132,7 +133,7 @@ typedef struct {
     int at; /* The descriptor, or with `path` what the call leaves in place. */
     const char *path;
     bool is_birth, is_link;
-    bool is_complete; /* It brings in a file that nobody has open. */
+    bool moves_file_in; /* From an untracked place. */
     bool syncs; /* It takes a name from something that is old to LOG. */
     bool is_hasty; /* It makes a name whose record is not yet on the disk. */
     Record *records[8];
@@ -294,6 +295,7 @@ int before_describing(Call *call, int at, const char *path, int following);
 void after_describing(Call *call);
 int before_truncation(Call *call, const char *path, long size);
 bool has_other_holder(const Site *site);
+bool is_own_folder(const struct statx *status);
 void mind_folder(Log log, const Site *site);
 void after_naming(Call *call, long result);
 
