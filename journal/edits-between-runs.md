@@ -54,6 +54,10 @@ Now the observer walks the whole folder, at one `statx` an entry, and takes size
 before the move. Neither was timed. A write through a mapping or stream from before the move looks like a stranger's, so the resume asks.
 Excusing it would excuse the stranger's too.
 
+One such test failed once in ten runs. Its edit fell in the same tick as the run's end, and an edited file is left out of the seal. So its
+folder seemed to have been left empty, and the file stayed unasked, as a supplied input. A second edit after the end did that every time.
+The seal now names the job's files that were edited. After a lost machine it cannot, so there the resume asks about a supplied input too.
+
 Still open, with or without a move, is `edit_of_streamed_or_open_file_undone`. The observer never learns that a stream or mapping has gone,
 and takes any other file's time only as it is closed. Asking about all those files would stop each resume of a script that calls `np.save`.
 

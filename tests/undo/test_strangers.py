@@ -132,6 +132,20 @@ def test_an_input_that_the_job_was_waiting_for_stays(project, look, more):
     assert project.run(*flags).stdout == "True\n"
 
 
+@pytest.mark.parametrize("is_lost", [False, True], ids=["killed", "machine lost"])
+def test_an_edit_of_the_only_file_in_a_new_folder_is_no_supplied_input(project, is_lost):
+    script = 'os.makedirs("out", exist_ok=True); Path("out/a").write_text("ours")\n'
+    project.write(script + f"if not run.is_resumed: {PAUSE}" * (not is_lost))
+    if is_lost:
+        elsewhere = "from tessel.undo import machines; machines.cache_of = lambda folder: 'other'"
+        project.stop("--setup", f"{NO_WATCHER}\n{elsewhere}")
+        Log(str(project.runs()[-1] / "log"))[Head.LEASE] -= 60 * 10**9
+    else:
+        stop_after(project, lambda: append(project / "out/a", "during"))
+    append(project / "out/a", "after")
+    assert f"--keep {project / 'out/a'}." in project.refusal()
+
+
 def test_a_kept_file_keeps_its_folder_and_nothing_else(project):
     project.write(
         """

@@ -264,7 +264,7 @@ static bool is_added(const Site *site) {
     return site->is_tracked && site->self.stx_mode && !find_inode(&site->self) && is_own_folder(&site->folder);
 }
 
-bool tessel_log_has_changed(const char *path) {
+bool tessel_log_has_changed(const char *path, bool or_added) {
     Site site;
     if (!take_log_lock())
         return false;
@@ -272,6 +272,8 @@ bool tessel_log_has_changed(const char *path) {
     bool has_changed = !find_site(&site, AT_FDCWD, path, NO_FOLLOW) &&
                        ((find_inode(&site.folder) && has_other_holder(&site)) ||
                         has_other_content(&site) || is_added(&site));
+    if (has_changed && !or_added)
+        has_changed = has_other_content(&site) || name_of(&site)->holder > 0;
     give_log_lock();
     return has_changed;
 }

@@ -160,15 +160,16 @@ def makes_own_calls(library: str) -> bool:
     return bool(_library.tessel_log_makes_own_calls(os.fsencode(library)))
 
 
-def changed_by_others(run: str, paths: Iterable[str]) -> list[str]:
+def changed_by_others(run: str, paths: Iterable[str], *, or_added: bool = True) -> list[str]:
     """Return those that are known not to be as a run left them, even if only added to.
 
+    Without `or_added`, a path at which the run left nothing does not count.
     Nothing is known on another machine, or to a process that belongs to a run.
     """
     with paused():
         if not _library.tessel_log_look_on(os.fsencode(run)):
             return []
         try:
-            return [path for path in paths if _library.tessel_log_has_changed(os.fsencode(path))]
+            return [p for p in paths if _library.tessel_log_has_changed(os.fsencode(p), or_added)]
         finally:
             detach()

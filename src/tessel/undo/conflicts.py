@@ -47,7 +47,7 @@ def plan_undo(
     )
     late_rows = _late_rows(records, seal, changed & {node.now for node in model.nodes})
     if not choice.undo:
-        added = changed - seal.paths.keys() - changed_paths(records)
+        added = changed - seal.paths.keys() - set(seal.edited) - changed_paths(records)
         added -= {node.now for node in model.nodes}  # The rest lie in folders that are to go.
         # With `--keep`, the user has since chosen to go on with all of those.
         staying = added if run.entry.kept_for else _supplied(records, seal, added)
@@ -118,6 +118,8 @@ def _supplied(records: list[Record], seal: Seal, added: set[str]) -> set[str]:
     It has missed them, or has left their folder empty. That folder then stays too, so the run must
     have done nothing because it was missing, but to make it.
     """
+    if seal.is_by_times:
+        return set()  # They may be the run's own, edited.
     looks = ((at, each) for at, each in enumerate(records) if each.kind == Kind.LOOK)
     missed = {each.path: at for at, each in looks if each.a == Look.MISSED}
     own = [p for p, each in seal.paths.items() if not stat.S_ISDIR(each.mode)]

@@ -59,6 +59,7 @@ class Seal:
     unchanged: list[str] = field(default_factory=list)  #: Files whose bytes are the originals.
     doubtful: list[str] = field(default_factory=list)  #: Their records may be lost, or never were.
     removed: list[str] = field(default_factory=list)  #: By a stranger, while the run was alive.
+    edited: list[str] = field(default_factory=list)  #: Likewise.
     vacant: list[str] = field(default_factory=list)  #: New names that it has removed again.
     is_late: bool = False
     is_by_times: bool = False  #: How the run had left each file was lost with its machine.
@@ -79,7 +80,7 @@ def load(run: LoggedRun) -> Seal | None:
 
     seal.paths = {now(path): Sealed(*each) for path, each in seal.paths.items()}
     seal.own_rows = {now(p): [rows.Rows(*r) for r in each] for p, each in seal.own_rows.items()}
-    for paths in seal.unchanged, seal.doubtful, seal.removed, seal.vacant:
+    for paths in seal.unchanged, seal.doubtful, seal.removed, seal.edited, seal.vacant:
         paths[:] = map(now, paths)
     return seal
 
@@ -136,6 +137,9 @@ def make(run: LoggedRun) -> Seal:
     is_known = not (has_lost_writes or run.is_copy)
     foreign.update(observer.changed_by_others(run.folder, paths - restored) if is_known else ())
     seal.removed = [path for path in foreign if not files.exists(path)]
+    if is_known and foreign:
+        present = foreign.difference(seal.removed)
+        seal.edited = observer.changed_by_others(run.folder, present, or_added=False)
     seal.vacant = [e.path for e in records if e.kind == Kind.NEW and not files.exists(e.path)]
     for node, pairs in found.items():
         for path, status in pairs:
