@@ -370,7 +370,7 @@ OPEN, WRITE = 'file = open(path, "r+b", buffering=0)', 'file.write(b"more")'
         pytest.param("deep/a", f"{OPEN}; {MOVE_FOLDER}; {WRITE}", id="open in a folder"),
         pytest.param("a", f"{OPEN}; {MOVE_FILE}; file.close()", id="closed later"),
         pytest.param("a", f"{OPEN}; {MOVE_FILE}; {WRITE}", id="written later"),
-        pytest.param("a", f'{OPEN.replace("r+", "a")}; {MOVE_FILE}; {WRITE}', id="appended later"),
+        pytest.param("a", f"{OPEN.replace('r+', 'a')}; {MOVE_FILE}; {WRITE}", id="appended later"),
         pytest.param("a", f"{OPEN}; view = mmap.mmap(file.fileno(), 0); {MOVE_FILE}", id="mapped"),
     ],
 )
