@@ -30,6 +30,7 @@ without `TESSEL_SLOTS=64` or `--sequential`.
 
 A runtime reads its variable once, and PyTorch and JAX keep what they have allocated. So a worker has one set of devices, and ends with
 its unit. Keeping it for the same job's next call would be quicker, and needs a way for another job to evict it.
+For the same reason no kept worker can run such calls, so they get no trials for a library's private state: `gpu_call_gets_no_trial`.
 A call with no `gpus` still sees all devices: hiding them would send a script that is right on 0.3.2 to the CPU in silence.
 
 ## Ranks on other machines
@@ -51,6 +52,7 @@ What went wrong on the way:
 - The script's `os.listdir` found the private folder in 1 run of 5 under load. It now has a name that listings leave out, and goes before the call counts as run.
 - One rank outlived its killed node, in 1 run of 10. The search for ranks went down the tree of processes, in which they were just changing parents.
   It now covers the whole session.
+- Open MPI 5 put every rank on the first host once it was allowed to oversubscribe. It is now told to map by slot.
 
 inotify does not hear of other machines' writes, so a leader walks its trees. Before that it opens each file, for NFS's sake.
 Neither has been tried on a network file system.

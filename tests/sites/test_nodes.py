@@ -142,6 +142,41 @@ def test_losing_any_part_ends_every_rank_and_only_the_next_attempt_shows(lost, m
     assert not [name for name in outcome.files if name.startswith(".")]
 
 
+def test_a_killed_script_ends_every_rank_and_resumes(machines, tmp_path):
+    machines.start("a", "b")
+    write(work := tmp_path / "work", RANKS + LOSS)
+    with machines.cluster.runner.start(work, env=MPI_SETTINGS) as running:
+        running.wait_for(lambda: len([*work.glob("meeting/*-*")]) == 2, "both ranks")
+        ranks = [psutil.Process(int(file.name.split("-")[2])) for file in work.glob("meeting/*-*")]
+        running.kill()
+    wait_until(lambda: not any(map(is_alive, ranks)), "the ranks to end")
+    for name in "go", "look":
+        (work / "meeting" / name).touch()
+    outcome = machines.cluster.runner.run(work, env=MPI_SETTINGS)
+    assert (outcome.status, (work / "run/1").read_text()) == (0, "attempt\n"), str(outcome)
+    assert not [name for name in outcome.files if name.startswith(".")]
+
+
+def test_a_call_waits_for_the_lost_machine_that_has_the_gpu(machines, tmp_path):
+    source = """
+    @task(gpus=1)
+    def train():
+        meet("begun", "go")
+        return os.environ["CUDA_VISIBLE_DEVICES"]
+    print(train())
+    """
+    machines.start("a", "b", env={"CUDA_VISIBLE_DEVICES": ""})
+    machines.start("c", env={"CUDA_VISIBLE_DEVICES": "1"})
+    write(work := tmp_path / "work", source)
+    with machines.cluster.runner.start(work) as running:
+        running.wait_for((work / "meeting/begun").exists, "the call")
+        machines.nodes["c"].kill()
+        running.wait_for(lambda: "asks for gpus=1, and those" in running.stderr, "the notice")
+        (work / "meeting/go").touch()
+        machines.start("c", env={"CUDA_VISIBLE_DEVICES": "2"})
+        assert running.finish().stdout == "2\n"
+
+
 def test_a_model_that_fails_raises_and_leaves_its_log(machines, tmp_path):
     source = """
     @task(nodes=2)

@@ -26,6 +26,7 @@ _THROUGH_AGENT = {
     "PRTE_MCA_plm_ssh_no_tree_spawn": "1",
     "PRTE_MCA_plm_ssh_disable_qrsh": "1",
     "PRTE_MCA_ras": "^slurm,pbs,lsf,gridengine",
+    "PRTE_MCA_rmaps_default_mapping_policy": "slot:oversubscribe",  # Or one host gets all.
     "HYDRA_RMK": "user",
     "HYDRA_BOOTSTRAP": "rsh",
     "HYDRA_BOOTSTRAP_EXEC": "{agent}",
