@@ -19,6 +19,7 @@ LOWEST, HIGHEST = 2**22, 2**48  #: Of the addresses that memory can be given.
 #: Below this, a word is far likelier to be an ordinary number than an address.
 HIGH = 2**40
 _IN_USE_BEFORE, _MAPPED, _FLAGS = 1, 2, 15  # In a block's size.
+_OBJECT_FLAGS = 7 << 48  # From 3.14, beside the count of references: immortal, static.
 #: A larger block that is not all pointers may never have been set, and lead to others' blocks.
 _RECORD_BYTES = 256
 PAGE = os.sysconf("SC_PAGE_SIZE")
@@ -61,7 +62,8 @@ class Heap:
 
     def is_object(self, address: int) -> bool:
         """Say whether a live Python object is here: a count of references, and then a class."""
-        return 0 < self.word(address) < 2**32 and self.word(self.word(address + 8) + 8) == id(type)
+        count = self.word(address) & ~_OBJECT_FLAGS
+        return 0 < count < 2**32 and self.word(self.word(address + 8) + 8) == id(type)
 
     def foreign_size(self, address: int) -> int:
         """Return how much of a live block of anybody's starts here, or 0."""
