@@ -32,15 +32,19 @@ static PyObject *exit_at(PyObject *module, PyObject *args) {
 
 static PyObject *operands(PyObject *module, PyObject *args) {
     PyFrameObject *frame;
-    if (!PyArg_ParseTuple(args, "O!", &PyFrame_Type, &frame)) {
+    int depth;
+    if (!PyArg_ParseTuple(args, "O!i", &PyFrame_Type, &frame, &depth)) {
         return NULL;
     }
+    PyCodeObject *code = PyFrame_GetCode(frame);
+    int top = code->co_nlocalsplus + depth;
+    Py_DECREF(code);
 #if PY_VERSION_HEX >= 0x030E0000
-    _PyStackRef *end = frame->f_frame->stackpointer;
+    _PyStackRef *end = frame->f_frame->localsplus + top;
     return PyTuple_Pack(2, PyStackRef_AsPyObjectBorrow(end[-2]),
                         PyStackRef_AsPyObjectBorrow(end[-1]));
 #else
-    PyObject **end = frame->f_frame->localsplus + frame->f_frame->stacktop;
+    PyObject **end = frame->f_frame->localsplus + top;
     return PyTuple_Pack(2, end[-2], end[-1]);
 #endif
 }

@@ -13,6 +13,7 @@ from typing import Any
 
 from tessel.cpython import native
 from tessel.cpython._stack import operands
+from tessel.cpython.depths import depths_of
 from tessel.cpython.splicing import identity_tests
 from tessel.paths.hooks import listen, unwatched
 from tessel.usercode.gating import loader
@@ -76,6 +77,7 @@ class _Tracer:
 
     def __init__(self, code: CodeType) -> None:
         self._code, self._tests, self._other = code, identity_tests(code), sys.gettrace()
+        self._depths = depths_of(code)
         _set_tracer(self.enter)
 
     def enter(self, frame: FrameType, *event: Any) -> Any:
@@ -88,7 +90,7 @@ class _Tracer:
     def _step(self, frame: FrameType, event: str, argument: Any) -> Any:
         if event == "opcode" and frame.f_lasti in self._tests:
             try:
-                identity.check_pair(*operands(frame))
+                identity.check_pair(*operands(frame, self._depths[frame.f_lasti]))
             except BaseException:
                 frame.f_trace_opcodes = False  # Python now removes the tracer.
                 raise
