@@ -41,6 +41,26 @@ warm and cold. A log of each run showed the first cause below. The others came f
 
 So a real stop takes one more run, and a fused chain stores up to two more calls' inputs for each function. Neither was measured.
 
+## Calls with GPUs
+
+Calls with `gpus` or `nodes` had no trial, and two that shared a library's cache printed `1 2` for `1 1`.
+
+| Option | Why not, or why |
+| --- | --- |
+| The kept worker claims a GPU for each trial | Between trials it would still have memory on a device that another call holds. |
+| It holds one for the whole job | With one GPU, no call could run. |
+| Refuse such calls if they reach a library | Every GPU task does. |
+| **One unit claims the GPUs, runs the earlier calls and the tried one, and ends its worker** | Chosen. |
+
+That has the square cost which the kept worker avoids, but only after a call with `gpus`. By count, not by measurement: one GPU function
+costs two more runs, not one, and each later function repeats both of its tried calls twice. `nodes` alone needs none of this: a call that
+starts nothing on its other nodes can be tried on one.
+
+A result may name its device. So clean runs claim the same number, and if two runs had different devices, a difference has to last six pairs.
+[A trace of CUDA's start](https://github.com/NVIDIA/cuda-checkpoint/issues/10) shows it trying MPS's socket even where there is none, which
+would have excused each real call. For a call with `gpus`, a socket that is absent now counts for nothing. For others it still counts, since
+their kept worker would hold memory on unclaimed devices. All of this was run with stand-ins, and not on a real GPU.
+
 ## Cost
 
 Seconds for the ensemble alone, on 4 slots and two cores of a machine whose load was 100 to 170. Old is the same code with no trials.

@@ -30,7 +30,7 @@ without `TESSEL_SLOTS=64` or `--sequential`.
 
 A runtime reads its variable once, and PyTorch and JAX keep what they have allocated. So a worker has one set of devices, and ends with
 its unit. Keeping it for the same job's next call would be quicker, and needs a way for another job to evict it.
-For the same reason no kept worker can run such calls, so they get no trials for a library's private state: `gpu_call_gets_no_trial`.
+For the same reason no kept worker can run such calls, so [their trials](trials-for-private-state.md#calls-with-gpus) do without one.
 A call with no `gpus` still sees all devices: hiding them would send a script that is right on 0.3.2 to the CPU in silence.
 
 ## Ranks on other machines

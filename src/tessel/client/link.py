@@ -289,9 +289,14 @@ class Link(Batch):
         self._ask(message, message.request)
 
     def try_call(
-        self, ticket: int, trial: Trial, meanwhile: Callable[[], None], is_due: Callable[[], bool]
+        self,
+        ticket: int,
+        trial: Trial,
+        earlier: list[int],
+        meanwhile: Callable[[], None],
+        is_due: Callable[[], bool],
     ) -> bytes:
-        self._send(wire.Try(request := next(self._requests), ticket, trial))
+        self._send(wire.Try(request := next(self._requests), ticket, trial, earlier))
         while self._tried.request != request:
             self._wait(lambda: self._tried.request == request or is_due())
             meanwhile()

@@ -66,8 +66,8 @@ class Claims:
 
     def cover(self) -> None:
         """See to it that each size of task has claimed hosts that can hold it, if any can."""
-        healthy = self._healthy
-        for size in {Size(): None} | self._graph.unfinished_sizes():
+        healthy, for_trial = self._healthy, self._dispatcher.trials.awaited
+        for size in {Size(): None, for_trial: None} | self._graph.unfinished_sizes():
             large: Iterable[Host] = (host for host in healthy if host.member.size.holds(size))
             if not size.gpus:  # Grants count only cores, so all nodes with GPUs are claimed.
                 if teams.among(size, (host for host in healthy if host.claim)):

@@ -32,9 +32,9 @@ from tessel.core.undeclared.forwarding import Forwarding
 from tessel.core.underway import Underway
 from tessel.core.units import Plan, Planner
 from tessel.core.writers import Writers
-from tessel.protocol.nodes import Cancel, Cause, Crew, Ran, Reserved, Returned, Run, Split
+from tessel.protocol.nodes import Cancel, Cause, Crew, Ran, Reserved, Returned, Run, Split, Turn
 from tessel.protocol.script import Tried, Try
-from tessel.protocol.work import LARGE_BYTES, Define, Outcome
+from tessel.protocol.work import LARGE_BYTES, Define, Outcome, Trial
 
 #: A worker's death costs its task no retry. But a task that is `FELLED` this often has failed.
 MAX_KILLS = 8
@@ -71,7 +71,7 @@ class Dispatcher:
         self._crews = Crews(graph, self.estimates, self._planner, self.placement, self.units)
         alone = self._planner.alone
         self.homes = Homes(graph, copies, writers, self.estimates, underway, alone, outbox)
-        self._trials = Trials(graph, self.placement, outbox)
+        self.trials = Trials(graph, underway, outbox)
         self._next_number = 1
         self._failures: Counter[int] = Counter()
         self._kills: Counter[int] = Counter()
@@ -88,8 +88,8 @@ class Dispatcher:
 
     def dispatch(self, now: float, *, urgent: bool) -> None:
         graph, placement = self._graph, self.placement
-        if self._trials.waiting:
-            self.try_call(self._trials.waiting, now)
+        if self.trials.waiting:
+            self.try_call(self.trials.waiting, now)
         for replays, home in self.homes.take_ready(now):
             seconds = self.estimates.seconds[graph.tasks.kind[replays[0]]] * len(replays)
             if self._locate(plan := self._planner.describe(replays, seconds)):
@@ -153,25 +153,38 @@ class Dispatcher:
     def try_call(self, request: Try, now: float) -> None:
         graph, task = self._graph, self._graph.versions.producer[request.ticket]
         if not request.trial:
-            self._outbox.tell(Tried(request.request, b"1" * self._trials.keep_inputs(task)))
+            self._outbox.tell(Tried(request.request, b"1" * self.trials.keep_inputs(task)))
             return
-        kind, floor = graph.tasks.kind[task], graph.tasks.floor[task]
-        host, plan = self._trials.host_for(task, request.trial), self.describe([task])
-        plan.body.trial, plan.body.unstored = request.trial, []
-        self._trials.waiting = None if host and self._writers.prepare(host, now) else request
-        if host is None or self._trials.waiting:
+        unit = self.trials.place(request, self._next_number)
+        if not (unit and unit.host and self._writers.prepare(unit.host, now)):
+            self.trials.waiting = request
             return
-        if self._trials.has_inputs(task) and self._locate(plan):
-            self._define({kind}, host)
-            wants = [self._copies.want(extent, host, is_hot=False) for extent in plan.fetched]
-            run = Run(self._next_number, kind, wants, _encode(plan.body), True, trial=request.trial)
-            run.is_beside = self.estimates.seconds[kind] < _BRIEF_SECONDS
-            self._next_number += 1
-            self._trials.on_sent(run.unit, request, host, kind)
-            self._outbox.send(host, run)
-        else:
+        self.trials.waiting, kind = None, self.trials.kind_for(request)
+        before = request.earlier if request.trial is Trial.AFTER_OTHERS else []
+        trial = Trial.CLEAN if before else request.trial  # Its worker is new, and is not kept.
+        calls = [*((graph.versions.producer[t], request.trial) for t in before), (task, trial)]
+        run = Run(unit.number, kind, [], b"", True, trial=trial, team=teams.describe(unit))
+        if not all(self._add_turn(run, unit.host, *call) for call in calls):
             self._outbox.tell(Tried(request.request, b""))
-        graph.tasks.floor[task] = floor
+            return
+        is_brief = self.estimates.seconds[kind] < _BRIEF_SECONDS
+        run.is_beside = is_brief and not (before or graph.sizes[kind].gpus)
+        self._next_number += 1
+        for host in unit.team or [unit.host]:
+            self._define({kind, *(turn.kind for turn in run.turns)}, host)
+        self._outbox.send(unit.host, run)
+        self.trials.on_sent(unit, request)
+
+    def _add_turn(self, run: Run, host: Host, task: int, trial: Trial) -> bool:
+        """Return whether the call's inputs are within reach."""
+        tasks = self._graph.tasks
+        floor, plan = tasks.floor[task], self.describe([task])
+        plan.body.trial, plan.body.unstored = trial, []
+        if is_located := self.trials.has_inputs(task) and self._locate(plan):
+            run.turns.append(Turn(tasks.kind[task], _encode(plan.body), len(run.inputs)))
+            run.inputs += [self._copies.want(extent, host, is_hot=False) for extent in plan.fetched]
+        tasks.floor[task] = floor
+        return is_located
 
     def _define(self, kinds: set[int], host: Host) -> None:
         for number in kinds - host.kinds:
@@ -196,14 +209,15 @@ class Dispatcher:
         if unit := self.units.get(message.unit):
             unit.contacts = [*unit.contacts, *message.contacts]
             teams.reserve_next(unit, self._graph.tasks.kind[unit.tasks[0]], self._outbox, host)
+        self.trials.on_reserved(host, message)
 
     def on_ran(self, host: Host, message: Ran) -> None:
         self._writers.wrote(host, message.extents)
         outcome, unit = message.outcome, self.units.get(message.unit)
         if outcome.is_kept:
-            self._trials.kept_on = host
+            self.trials.kept_on = host
         if unit is None:  # A trial, or it was cancelled. Its outputs are in the pack all the same.
-            self._trials.end(message.unit, outcome.sample)
+            self.trials.end(message.unit, outcome.sample)
             self._commits.ran(Unit([], stage=Stage.SQUASHED), message)
             return
         unrun = unit.tasks[outcome.count + outcome.continuing :]
@@ -239,7 +253,7 @@ class Dispatcher:
     def on_returned(self, host: Host, message: Returned, now: float) -> None:
         unit = self.units.get(message.unit)
         if unit is None:
-            self._trials.end(message.unit)
+            self.trials.end(message.unit)
             return
         self._underway.remove(unit)
         first = unit.tasks[0]
@@ -279,7 +293,7 @@ class Dispatcher:
 
     def abandon(self, host: Host) -> None:
         """Run elsewhere whatever the host has."""
-        self._trials.abandon(host)
+        self.trials.abandon(host)
         for unit in [unit for unit in self.units.values() if host in (unit.host, *unit.team)]:
             self._commits.lose(unit)
 
@@ -448,13 +462,13 @@ class Dispatcher:
         ]
         kind = self._graph.tasks.kind[plan.tasks[0]]
         urgent = urgent or self.ready.awaited in plan.tasks
-        plan.body.has_kept = self._trials.kept_on is not None
+        plan.body.has_kept = self.trials.kept_on is not None
         seconds, body = plan.seconds if self.estimates.is_timed(kind) else 0, _encode(plan.body)
         run = Run(unit.number, kind, wants, body, urgent, crew, plan.pieces, seconds)
         run.fingerprints = array("Q", gather(self._graph.tasks.fingerprint, plan.tasks)).tobytes()
         run.floor, run.is_beside = self._graph.tasks.floor[plan.tasks[0]], is_beside
         run.team = teams.describe(unit)
-        run.wants_new_worker = self._trials.wants_new_worker(kind) and not (crew or plan.pieces)
+        run.wants_new_worker = self.trials.wants_new_worker(kind) and not (crew or plan.pieces)
         self._outbox.send(unit.host, run)
 
     def _park(self, plan: Plan, now: float) -> None:

@@ -162,6 +162,7 @@ class Roster:
         hosts = self._hosts.values()
         if self.has_enough and self._listed and now - self._began > _MUSTER_SECONDS:
             self._shortfalls.check(hosts, now)
+            self._dispatcher.trials.check_gpus(hosts)
         lack = self._processors.describe_lack(hosts) if self.has_enough and waiting else ""
         if lack and self.surveyed(now) and not self._processors.was_met:
             self._processors.choose_again(hosts)

@@ -4,22 +4,38 @@ They are no attempts, so the call's outputs and their readers stand. See `script
 """
 
 from collections import Counter
+from collections.abc import Collection
 
+from tessel.core import teams
+from tessel.core.attempts import Unit
 from tessel.core.graph import Graph
 from tessel.core.hosts import Host
-from tessel.core.placement import Placement, weight
+from tessel.core.placement import weight
 from tessel.core.step import Outbox
+from tessel.core.underway import Underway
+from tessel.protocol.nodes import Reserved
 from tessel.protocol.script import Tried, Try
-from tessel.protocol.work import HELPER_PREFIX, Trial
+from tessel.protocol.work import HELPER_PREFIX, Size, Trial
 
 
 class Trials:
-    def __init__(self, graph: Graph, placement: Placement, outbox: Outbox) -> None:
-        self._graph, self._placement, self._outbox = graph, placement, outbox
+    def __init__(self, graph: Graph, underway: Underway, outbox: Outbox) -> None:
+        self._graph, self._underway, self._outbox = graph, underway, outbox
         self.kept_on: Host | None = None  #: Where the job's kept worker is.
-        self.waiting: Try | None = None  #: For a usable host.
-        self._sent: dict[int, tuple[int, Host, int]] = {}  # By unit: request, host and cores.
+        self.waiting: Try | None = None  #: For a usable host, or for GPUs.
+        self._sent: dict[int, tuple[Try, Unit]] = {}  # By unit.
         self._units = Counter[int]()  # By kind.
+
+    @property
+    def awaited(self) -> Size:
+        """The least that the waiting trial makes do with."""
+        return Size(gpus=self._graph.sizes[self.kind_for(self.waiting)].gpus if self.waiting else 0)
+
+    def kind_for(self, request: Try) -> int:
+        """Return the kind that a trial is placed as: that of its call with the most GPUs."""
+        graph, tickets = self._graph, (request.ticket, *request.earlier)
+        kinds = (graph.tasks.kind[graph.versions.producer[ticket]] for ticket in tickets)
+        return max(kinds, key=lambda k: (graph.sizes[k].gpus, graph.kinds[k].gpus is not None))
 
     def wants_new_worker(self, kind: int) -> bool:
         """If a function's first calls start clean, each needs only one more run."""
@@ -41,25 +57,50 @@ class Trials:
         extent, blobs = self._graph.versions.extent, self._graph.blobs
         return all(extent[e] if e > 0 else blobs.exists(e) for e in self._graph.inputs(task))
 
-    def host_for(self, task: int, trial: Trial) -> Host | None:
-        graph = self._graph
-        kind, usable = graph.kinds[graph.tasks.kind[task]], self._placement.usable
-        hosts = [host for host in usable if host.member.size.holds(kind.size)] or [*usable]
-        if trial in (Trial.BEFORE_OTHERS, Trial.AFTER_OTHERS) and self.kept_on in hosts:
-            return self.kept_on
-        return min(hosts, key=lambda host: host.load - host.open_cores, default=None)
+    def place(self, request: Try, number: int) -> Unit | None:
+        placement, kind = self._underway.placement, self._graph.kinds[self.kind_for(request)]
+        least, tasks = Size(gpus=kind.size.gpus), [self._graph.versions.producer[request.ticket]]
+        hosts = [host for host in placement.usable if host.member.size.holds(kind.size)]
+        free = placement.fitting(least) if least.gpus else placement.usable
+        if free and placement.needs_team(least):
+            team = [*free]
+            return Unit(tasks, number, team[-1], team[-1].member.cores, team=team)
+        hosts = [host for host in hosts or free if host in free]
+        is_in_order = request.trial in (Trial.BEFORE_OTHERS, Trial.AFTER_OTHERS)
+        if is_in_order and not request.earlier and self.kept_on in hosts:
+            hosts = [self.kept_on]
+        host = min(hosts, key=lambda host: host.load - host.open_cores, default=None)
+        return Unit(tasks, number, host, weight(kind, host), least.gpus) if host else None
 
-    def on_sent(self, unit: int, request: Try, host: Host, kind: int) -> None:
-        cores = weight(self._graph.kinds[kind], host)
-        self._sent[unit] = request.request, host, cores
-        self._placement.charge(host, cores)
+    def on_sent(self, unit: Unit, request: Try) -> None:
+        self._sent[unit.number] = request, unit
+        self._underway.count(unit, 1)
+        if unit.team:
+            teams.reserve_next(unit, self.kind_for(request), self._outbox)
 
-    def end(self, unit: int, data: bytes = b"") -> None:
-        if unit in self._sent:
-            request, host, cores = self._sent.pop(unit)
-            self._placement.charge(host, -cores)
-            self._outbox.tell(Tried(request, data))
+    def on_reserved(self, host: Host, message: Reserved) -> None:
+        if message.unit in self._sent:
+            request, unit = self._sent[message.unit]
+            unit.contacts = [*unit.contacts, *message.contacts]
+            teams.reserve_next(unit, self.kind_for(request), self._outbox, host)
+
+    def end(self, number: int, data: bytes = b"") -> None:
+        if number in self._sent:
+            request, unit = self._sent.pop(number)
+            self._underway.count(unit, -1)
+            teams.dismiss(unit, self._outbox)
+            self._outbox.tell(Tried(request.request, data))
 
     def abandon(self, host: Host) -> None:
-        for unit in [unit for unit, sent in self._sent.items() if sent[1] is host]:
-            self.end(unit)
+        for _, unit in [*self._sent.values()]:
+            if host in (unit.host, *unit.team):
+                self.end(unit.number)
+
+    def check_gpus(self, hosts: Collection[Host]) -> None:
+        """A job whose calls need no more GPUs must not wait for some that may never come back."""
+        fit = [host for host in hosts if not (host.unfit or host.member.draining)]
+        if not self.waiting or not fit or teams.among(size := self.awaited, fit):
+            return
+        if all(each.gpus < size.gpus for each in self._graph.unfinished_sizes()):
+            self._outbox.tell(Tried(self.waiting.request, b""))
+            self.waiting = None

@@ -15,11 +15,11 @@ class Underway:
 
     def add(self, unit: Unit) -> None:
         self.units[unit.number] = unit
-        self._count(unit, 1)
+        self.count(unit, 1)
 
     def remove(self, unit: Unit) -> None:
         del self.units[unit.number]
-        self._count(unit, -1)
+        self.count(unit, -1)
         teams.dismiss(unit, self._outbox)
 
     def cancel(self, unit: Unit) -> None:
@@ -39,7 +39,7 @@ class Underway:
         if not bundle.pieces:
             self.remove(bundle)
 
-    def _count(self, unit: Unit, sign: int) -> None:
+    def count(self, unit: Unit, sign: int) -> None:
         assert unit.host is not None
         unit.host.bundled += sign * unit.cores if unit.pieces else 0
         unit.host.busy_gpus += sign * unit.gpus

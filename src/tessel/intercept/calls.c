@@ -326,14 +326,19 @@ int getsockname(int socket, __SOCKADDR_ARG address, socklen_t *size) {
 int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     if (is_viewing() && address.__sockaddr__ && address.__sockaddr__->sa_family != AF_UNIX)
         note_outing(false);
-    if (is_viewing() && address.__sockaddr__ && size > sizeof(sa_family_t) &&
-        !names_accounts(strndupa(address.__sockaddr_un__->sun_path, size - sizeof(sa_family_t)))) {
+    bool counts =
+        is_viewing() && address.__sockaddr__ && size > sizeof(sa_family_t) &&
+        !names_accounts(strndupa(address.__sockaddr_un__->sun_path, size - sizeof(sa_family_t)));
+    if (counts) {
         end_if_confined();
         add_state(HAS_CONNECTED);
-        note_outing(true);
+        note_search_for_server();
     }
-    return OBSERVED(at_address(NEXT(connect), socket, address.__sockaddr__, size), connect, socket,
-                    address.__sockaddr__, size);
+    int result = OBSERVED(at_address(NEXT(connect), socket, address.__sockaddr__, size), connect,
+                          socket, address.__sockaddr__, size);
+    if (counts && (result == 0 || errno != ENOENT))
+        note_outing(true);
+    return result;
 }
 int listen(int socket, int backlog) {
     int result = NEXT(listen)(socket, backlog);

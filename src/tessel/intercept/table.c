@@ -539,16 +539,20 @@ void end_if_confined(void) {
     }
 }
 
-enum { IN_UNIT = 1, EVER = 2 };
+enum { IN_UNIT = 1, EVER = 2, SOUGHT_SERVER = 4 };
 
 /* A call has connected, or changed an untracked path. A local socket counts only against trials. */
 void note_outing(bool is_local) { SET(table->outings, is_local ? EVER : EVER | IN_UNIT); }
+
+void note_search_for_server(void) { SET(table->outings, SOUGHT_SERVER); }
 
 unsigned tessel_view_take_outings(void) {
     return __atomic_fetch_and(&table->outings, EVER, __ATOMIC_ACQ_REL) & IN_UNIT;
 }
 
-unsigned tessel_view_has_gone_outside(void) { return table->outings; }
+unsigned tessel_view_has_gone_outside(int excuses_absent_server) {
+    return table->outings & ~(excuses_absent_server ? SOUGHT_SERVER : 0);
+}
 
 unsigned tessel_view_opens(void) { return table ? table->opens : 0; }
 

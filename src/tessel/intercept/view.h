@@ -241,6 +241,7 @@ int check_lock(int descriptor, bool waits);
 int check_untracked_change(const Place *place, unsigned state);
 int check_untracked_open(const Place *place, int flags);
 void note_outing(bool is_local);
+void note_search_for_server(void);
 void end_if_confined(void);
 void note_untracked(const Place *place);
 

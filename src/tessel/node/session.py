@@ -54,7 +54,7 @@ class Workers(Pool, Protocol):
     """The job's worker processes. They report to `Session.on_worker`, never from within a call."""
 
     def define(self, definition: Define) -> None: ...
-    def start(self, unit: int, kind: Kind, work: Work) -> None: ...
+    def start(self, unit: int, kind: Kind, work: Work, *later: tuple[Kind, Work]) -> None: ...
     def engage(self, unit: int, role: Role) -> None: ...
     def feed(self, unit: int, feed: Feed) -> None: ...
     def on_shown(self, pipe: int) -> None: ...
@@ -238,7 +238,9 @@ class Session:
     def _book(self, run: wire.Run) -> None:
         kind, cores = self._kinds[run.kind], self._spare if run.is_beside else self._cores
         size = Size(cores.cores, cores.memory) if run.team else kind.size
-        # A trial makes do with one node, however wide its task is.
+        for each in (self._kinds[turn.kind] for turn in run.turns):
+            size = Size(max(size.cores, each.cores), max(size.memory, each.memory), size.gpus)
+        # A trial makes do with one node's cores and memory, however wide its tasks are.
         booking = Booking(
             run, min(size.cores, cores.cores), min(size.memory, cores.memory), size.gpus
         )
@@ -310,12 +312,18 @@ class Session:
             else:
                 self.line.send(wire.Reserved(run.unit, []))
             return
-        work = Work.of(run.body, (locate(want.extent) for want in run.inputs))
-        work.trial, work.wants_new_worker, work.devices = run.trial, run.wants_new_worker, devices
+        extents, works = [locate(want.extent) for want in run.inputs], []
+        for turn in run.turns or [wire.Turn(run.kind, run.body, 0)]:
+            work = Work.of(turn.body, extents[turn.first_input :])
+            work.trial, work.wants_new_worker = run.trial, run.wants_new_worker
+            work.devices, work.first_input = devices, turn.first_input
+            works.append((self._kinds[turn.kind], work))
+        if devices:  # A runtime looks once, so the turns before the last see all of the trial's.
+            work.devices = devices[: works[-1][0].gpus]
         if run.team and kind.nodes > 1:
             attempt = self.attach.epoch, run.team.task, run.unit
             self._workers.engage(run.unit, Lead(self.attach.job, attempt, self._contacts[run.unit]))
-        self._workers.start(run.unit, kind, work)
+        self._workers.start(run.unit, *works[0], *works[1:])
         if run.crew:
             self.feeds.started(run.unit)
             give_up = partial(self.feeds.deliver, [run.unit], Feed([], GIVE_UP, b""))

@@ -70,6 +70,7 @@ class _Worker:
     unit: int | None = None
     kind: Kind | None = None
     devices: list[str] | None = None
+    later: tuple[tuple[Kind, Work], ...] = ()  # The rest of a trial.
     timers: dict[str, asyncio.TimerHandle] = field(default_factory=dict)
     idle_since: float = 0.0
     is_spent: bool = False
@@ -138,11 +139,12 @@ class WorkerPool:
             self._loop.call_soon(self._lose, worker, Cause.FULL, f"cannot start a worker: {error}")
         self._by_unit[unit], worker.unit, worker.is_spent = worker, unit, role is not None
 
-    def start(self, unit: int, kind: Kind, work: Work) -> None:
+    def start(self, unit: int, kind: Kind, work: Work, *later: tuple[Kind, Work]) -> None:
         if unit not in self._by_unit:
             self.engage(unit, None, self._choose(work))
         worker = self._by_unit[unit]
-        worker.kind, worker.devices = kind, work.devices
+        worker.kind, worker.devices, worker.later = kind, work.devices, later
+        worker.is_spent |= bool(later)
         worker.is_spent |= bool(work.devices)  # Only its end frees all that it has on them.
         helpers = helpers_bytes(worker.pid) if kind.memory and worker.pid else 0
         for definition in self._definitions[worker.defined :]:
@@ -331,6 +333,14 @@ class WorkerPool:
             return
         if isinstance(news, Unshared):
             self._lose(worker, Cause.UNSHARED, news.reason)
+            return
+        if isinstance(news, Finished) and worker.later:
+            remove_files(news.parts)
+            self._stop_watching(worker)
+            if news.outcome.is_doubtful:
+                self._lose(worker, Cause.KILLED, "may have lost a program")
+            else:
+                self.start(unit, *worker.later[0], *worker.later[1:])
             return
         if not (isinstance(news, Finished) and news.outcome.continuing):
             self._vacate(worker)

@@ -119,6 +119,14 @@ class Team(Record):
     task: int  #: The unit's first.
 
 
+class Turn(Record):
+    """One of the calls that a trial runs, one after another, in one worker."""
+
+    kind: int
+    body: bytes
+    first_input: int  #: Where its own begin among the unit's.
+
+
 class Run(Message):
     unit: int
     kind: int  #: Whose claims and limits apply.
@@ -136,6 +144,7 @@ class Run(Message):
     trial: Trial = Trial.NONE
     wants_new_worker: bool = False
     team: Team | None = None  #: With one, it queues only once a Reserve has come.
+    turns: list[Turn] = msgspec.field(default_factory=list)  #: A trial's, in place of a body.
 
 
 class Reserve(Message):

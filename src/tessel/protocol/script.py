@@ -177,6 +177,9 @@ class Try(Message):
     request: int
     ticket: int
     trial: Trial
+    #: If no kept worker can run the tried calls before it: their tickets. It gets enough GPUs for
+    #: each, and with `Trial.AFTER_OTHERS` a new worker runs them first.
+    earlier: list[int]
 
 
 class Untrack(Message):

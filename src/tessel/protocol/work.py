@@ -197,7 +197,8 @@ class Work(Message):
     files: list[str] = msgspec.field(default_factory=list)
     trial: Trial = Trial.NONE
     wants_new_worker: bool = False
-    devices: list[str] | None = None  #: The GPUs that it may see. A worker's never change.
+    devices: list[str] | None = None  #: The GPUs that it may see. Only a trial changes a worker's.
+    first_input: int = 0  #: Where its extents begin among the unit's.
 
     @classmethod
     def of(cls, body: bytes, extents: Iterable[tuple[str, int]]) -> "Work":

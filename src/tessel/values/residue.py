@@ -152,6 +152,7 @@ class Sample(msgspec.Struct, array_like=True):
     is_kept: bool = False  #: Whether its process is now the job's kept worker.
     is_random: bool = False  #: Whether it was seen to draw without a seed.
     files: dict[int, int] = {}  #: Digests: of each undeclared name, and what it found there.
+    devices: dict[str, str] = {}  #: The variable that shows it its GPUs, if it has `gpus`.
 
 
 class Left(msgspec.Struct, array_like=True):

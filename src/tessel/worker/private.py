@@ -83,14 +83,16 @@ class Private:
         self, call: Call, seconds: float, made: dict[str, int], *, may_repeat: bool, is_spent: bool
     ) -> Sample | None:
         """A call that may have acted outside its files is not run again for a trial's sake."""
-        sample = Sample(self.holders, made, self._first, seconds)
+        sample = Sample(self.holders, made, self._first, seconds, devices=allocation.own_devices)
         self._first = self._first or call.ticket
         if self.trial:
             self.sample = sample
-        if not may_repeat or READ_ONCE.has_helpers or _has_gone_outside():
+        # CUDA always looks for a daemon. A call that uses it without `gpus` must not be given to
+        # the kept worker, which would keep its memory on the device.
+        is_outside = _has_gone_outside(bool(allocation.own_devices))
+        if not may_repeat or READ_ONCE.has_helpers or is_outside:
             return None
-        if allocation.own_devices or allocation.hosts:  # No worker can run both it and others.
-            return None
+        is_spent |= bool(allocation.own_devices or allocation.hosts)  # It is unfit for other calls.
         self.is_kept |= call.ticket == self._in_turn and not (sample.first or is_spent)
         sample.is_kept = self.is_kept
         return sample

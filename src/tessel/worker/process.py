@@ -112,7 +112,7 @@ class Worker:
 
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)
-        if work.devices is not None and not allocation.own_devices:
+        if work.devices is not None and (work.trial or not allocation.own_devices):
             own = work.devices + self.more_devices
             allocation.own_devices.update(devices.showing(origin.environment, own))
             os.environ.update(allocation.own_devices)
@@ -148,7 +148,7 @@ class Worker:
             stored, parts = unit.outputs.take()
         except CorruptInput as error:
             unit.outputs.abandon()
-            return Corrupt(error.extent)
+            return Corrupt(work.first_input + error.extent)
         except OSError as error:
             unit.outputs.abandon()
             return Full(str(error))

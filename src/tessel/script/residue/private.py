@@ -5,6 +5,9 @@ state, in program order, and nothing else. What a call makes there is compared w
 a new worker. If that differs, and not by chance, the job stops once, and the calls run in the
 script. No call is taken back: the further runs give only digests. After a resume, or that
 worker's loss, the next trial has a new one run the earlier calls again.
+
+A worker that has used a GPU must end before another call gets that. So once a call with `gpus` has
+been tried, none is kept, and each trial runs all the earlier calls while it holds its GPUs.
 """
 
 import time
@@ -35,6 +38,7 @@ class Private:
         self._calls = Counter[int]()  # By code.
         self._earlier: list[int] = []  # The tickets that the kept worker has to have run.
         self._first = 0  # Its first ticket, or 0 if it has to start anew.
+        self._has_gpus = False  # Whether any tried call has.
         self._users: set[int] = set()  # Sites.
         self._passed = 0  # A ticket.
         self._due: tuple[Report, int, Sample] | None = None
@@ -62,9 +66,10 @@ class Private:
         (report, code, sample), self._due, self._failed = self._due, None, None
         self._ticket, self._chores = report.ticket, (meanwhile, is_due)
         key, is_skipped = f"{_NOTE}{code:x} {self._calls[code]}", report.floor < 0
-        if not self._link.try_call(report.ticket, Trial.NONE, *self._chores):
+        if not self._link.try_call(report.ticket, Trial.NONE, [], *self._chores):
             self._passed = report.ticket
             return
+        self._has_gpus |= bool(sample.devices)
         if is_skipped and key in self._link.ready().notes:
             self._first = 0
         elif self._passes(sample, is_on_kept_worker=sample.is_kept and not is_skipped):
@@ -94,13 +99,15 @@ class Private:
         has_other_files = any(
             after.files.get(name, own) != own for name, own in clean.files.items()
         )
-        is_random = has_other_files
+        is_random = has_other_files or clean.devices != after.devices
         for count in range(_PAIRS):
             if not parts or (count >= _CLEAN_RUNS and not is_random):
                 break
             again = self._run(Trial.CLEAN if count else Trial.SKEWED)
             parts -= _unlike(clean, again)
             is_random |= again.is_random or bool(count and _unlike(clean, again))
+            if parts and count % 2 and clean.devices != after.devices:  # Two may come free in turn.
+                parts -= _unlike(clean, self._run(Trial.CLEAN))
             if parts and is_random:
                 if has_other_files:  # That run is void, so the next must not find what it left.
                     self._first = 0
@@ -110,6 +117,8 @@ class Private:
     def _run_after_others(self) -> Sample:
         if not self._earlier:
             return self._run(Trial.CLEAN)
+        if self._has_gpus:
+            return self._run(Trial.AFTER_OTHERS)
         for _ in _PAUSES:
             for ticket in [] if self._first else [*self._earlier]:
                 self._run(Trial.AFTER_OTHERS if self._first else Trial.BEFORE_OTHERS, ticket)
@@ -120,9 +129,10 @@ class Private:
         raise _NoAnswer
 
     def _run(self, trial: Trial, ticket: int = 0) -> Sample:
+        earlier = [*self._earlier] if self._has_gpus else []
         for pause in _PAUSES:
             time.sleep(pause)
-            if data := self._link.try_call(ticket or self._ticket, trial, *self._chores):
+            if data := self._link.try_call(ticket or self._ticket, trial, earlier, *self._chores):
                 return decode_sample(data)
         raise _NoAnswer
 
