@@ -5,11 +5,17 @@
 
 | Option | Verdict |
 | --- | --- |
-| Run each call again that reads a made-up time | Chains that pick their newest restart would run twice, and in turn. |
+| Run each call again that reads a made-up time | Chains that pick their newest restart would run twice, and in turn. Kept for the user's own code; see below. |
 | Send all of the run's times with each call | They grow with each file that the script writes. |
 | **The ticket has the times that the call read, and the script checks their order** | Chosen. Only a call that read an undeclared file's time and another has such a list. |
 
 If the order is wrong, the call runs again. It is given the undeclared files' real times, and its made-up ones fit around those.
+
+**The very time.** Order was not enough: with one writer, `date("restart") == getmtime("restart")` was `False`. A call whose own code reads a pending file's time,
+itself or through the standard library, now runs again. The script settles that time, gives it to the call, and later publishes the file with it.
+Sizes and `shutil`'s copies do not count. Nor do installed libraries, since xarray's ensembles would run twice. `tarfile`, `zipfile` and `filecmp` do.
+
+Sixteen members' readers made 32 attempts, in each of three runs, and a chain of eight made 17, 18 and 18. The machine was too busy to time them.
 
 **Change times.** Nothing can set one, so an input's showed when it was laid out. Python was shown the modification time instead. The script's files now bring
 their real ones, and the view shows them to programs too. They are in a table of the worker's that outlasts a call, since an entry for each call would undo the

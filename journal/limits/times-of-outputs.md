@@ -1,10 +1,13 @@
 # The time of a pending file, and files of one tick
 
-## A task reads the time of another task's output
+## A program or a library reads the time of another task's output
+
+A task's own Python code [gets the script's time](../order-of-times.md). Its programs and installed libraries do not, since they read a time whether or not anyone wants it.
 
 ```python
-import os, sys, time
+import subprocess, sys, time
 from pathlib import Path
+import fsspec
 from tessel import ReadFile, WriteFile, task
 
 
@@ -14,41 +17,44 @@ def model(restart: WriteFile, seconds):
     Path(restart).write_text("1990")
 
 
-@task
 def analyse(restart: ReadFile, seconds):
     time.sleep(seconds)
-    return os.path.getmtime(restart)
+    words = subprocess.check_output(["ls", "--full-time", restart]).split()
+    library = fsspec.filesystem("file", skip_instance_cache=True)
+    return {"size": words[4], "mtime": words[6]}, library.info(restart)
 
 
-Path("namelist").touch()
 seen = []
 for member in range(4):
     model(f"restart{member}", 4 - member)
-    seen.append(analyse(f"restart{member}", 1 + member))
-first, last = os.path.getmtime("namelist"), os.path.getmtime("restart3")
-print(seen[3] == last if sys.argv[1] == "wrong" else seen[3] > first)
+    seen.append(task(analyse)(f"restart{member}", 1 + member))
+key = sys.argv[1]
+print([a[key] == b[key] for a, b in zip(seen[3], analyse("restart3", 0))])
 ```
 
-| Argument | Line by line | Tessel on four slots, three runs |
+| Argument | Line by line | Tessel on four slots, one run |
 | --- | --- | --- |
-| `wrong` | `True`, 21 s | `False`, 7 to 8 s |
-| `twin` | `True`, 21 s | `True`, 7 to 8 s |
+| `mtime`, the wrong one | `[True, True]` | `[False, False]` |
+| `size`, its twin | `[True, True]` | `[True, True]` |
+
+The two runs make the same calls, system calls and results. They differ in one key that the script looks up. Such twins are common: `stat` fills all fields,
+Fortran's runtime calls it for each file that it opens, and xarray reads the time of each file that it opens in chunks.
 
 Line by line, `restart3` is newer than `restart0`, which is written 4 s into the run. In parallel, `restart3` is read after 1 s. Its time is not yet known to anyone.
 
 | Rule | What it does to the twin |
 | --- | --- |
-| The reader waits for all earlier calls, or runs again after them | Each analysis waits for the last, so they are serial. |
-| Refuse a call that reads a made-up time | Refuses it, with `max(files, key=getmtime)`, `tarfile` and `zipfile`. |
+| The reader waits for all earlier calls | Each analysis waits for the last, so they are serial. |
+| It runs again after them | Every model that reads a pending restart runs twice. |
+| The script waits if the writer is the only pending one | An ensemble's first member looks just so, and after that wait so does the next. The models are serial. |
+| Refuse a call that reads a made-up time | Refuses it. |
 | Date each output at its call | Parallel, but a ten-hour job's outputs all show its first minute, and a test of a file's age is wrong instead. |
 | Refuse once the script reads that file's time too | The twin reads it too. |
 
-The two runs make the same calls, system calls and results. They differ in one comparison of two floats. A program shows still less: `stat` fills all fields,
-and Fortran's runtime calls it for each file that it opens. So `ls -t` or `make` cannot be told from a model, and the order of a program's *undeclared* files
-among its pending ones is not checked. Every model that reads a pending restart, and a namelist that the script wrote after it, would run twice and in turn.
+So `ls -t` or `make` cannot be told from a model, and the order of a program's *undeclared* files among its pending ones is not checked either.
 
-What can be observed is taken: [the order of all times that one call reads in Python](../order-of-times.md). The wrong script's result is the same in every
-run, and `--check` finds it. A made-up time is still a reading of the node's clock. So a script that compares what two calls saw can differ between runs.
+The order of all times that one call reads in Python is checked, a library's too. The wrong script's result is the same in every run, and `--check` finds it.
+A made-up time is still a reading of the node's clock. So a script that compares what two calls saw can differ between runs.
 
 ## Whole seconds
 

@@ -35,6 +35,7 @@ _TICK_NS = 10**7
 _OPEN_AT_ONCE = 16  # How many files the script's threads may be about to open.
 _ROOM_NS = 100 * _STEP_NS  # For the calls between two writes, where a clock shows nothing of it.
 _DOUBT_NS = 5 * _TICK_NS  # Of another machine's clock.
+_divided: dict[range, int] = {}  # Into how many times, where another count would give other ones.
 
 
 class _Timeline:
@@ -124,9 +125,8 @@ class Dates:
 
     def fix(self, path: str, version: int, later: int, ranks: int) -> int:
         """Return the time of a done version's file, before it is published."""
-        self.reach({path: max(version, 1)}, ranks := max(ranks, later + 1))
-        span = self.of(path, max(version, 1))
-        return span[-1] - min(later * _STEP_NS, len(span) * later // ranks)
+        self.reach({path: max(version, 1)}, max(ranks, later + 1))
+        return _part(self.of(path, max(version, 1)), later, later + 1, may_grow=True)
 
     def lineup(self, path: str, version: int, first: int) -> Lineup:
         return Lineup(version, first, self._of_folder[os.path.dirname(path)].of)
@@ -327,9 +327,15 @@ def show_file(path: str, when: int, changed_ns: int) -> bool:
     return False
 
 
-def _part(span: range, later: int, count: int) -> int:
-    """Return the time that leaves room for so many later ones, out of `count`."""
+def _part(span: range, later: int, count: int, *, may_grow: bool = False) -> int:
+    """Return the time that leaves room for so many later ones, out of `count`. It never changes."""
+    if later > (last := _divided.get(span, count) - 1):
+        rest = range(span.start, _part(span, last, count) + 1)
+        return _part(rest, later - last, count - last, may_grow=may_grow)
+    count = last + 1
     is_roomy = count * _STEP_NS <= len(span) < _TICK_NS
+    if last and (may_grow or not is_roomy):
+        _divided[span] = count
     return span[-1] - (later * _STEP_NS if is_roomy else len(span) * later // count)
 
 

@@ -67,6 +67,9 @@ class Shown(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     back: int | None = None
     later: int = 0  #: and how many of that version's files came later.
     is_change: bool = False  #: Whether it is an undeclared file's change time.
+    #: The path that it came with, if it has to be the very time that the script will see,
+    exact_at: bytes = b""
+    ranks: int = 0  #: and how many times that path's files may need.
 
 
 class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

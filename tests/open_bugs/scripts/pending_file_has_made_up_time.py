@@ -1,10 +1,11 @@
 #: Proven limits
-#: A task sees a made-up, recent time on another task's output that has not been synced. The script and other calls see other ones. One call's
-#: times are in program order, except for undeclared files as its programs and compiled code see them. Sync the file first.
+#: A task's programs, compiled code and installed libraries see a made-up, recent time on another task's output that has not been synced. The
+#: script and other calls see other ones. One call's times are in program order, except for undeclared files as its programs and compiled code
+#: see them. Sync the file first, or have the task call `os.path.getmtime` on it.
 #: Shows: another stdout: exit status 0
-"""A task asks for an output's time before earlier members have written theirs."""
+"""A task's program and the script ask for the time of one output."""
 
-import os
+import subprocess
 import time
 from pathlib import Path
 
@@ -17,13 +18,12 @@ def write(path: WriteFile, seconds):
     Path(path).write_text("1990")
 
 
-@task
 def date(path: ReadFile):
-    return os.path.getmtime(path)
+    return subprocess.check_output(["stat", "-c", "%y", path])
 
 
 seen = []
 for member in range(4):
     write(f"restart{member}", 3 - member)
-    seen.append(date(f"restart{member}"))
-print(seen[3] == os.path.getmtime("restart3"))
+    seen.append(task(date)(f"restart{member}"))
+print(seen[3] == date("restart3"))

@@ -56,7 +56,7 @@ class Cause(Enum):
     UNTRIED = auto()  #: Line by line, one may have.
     TRIED = auto()  #: It has passed a trial for that, but the result is spoilt.
     UNSEEN = auto()  #: It ran a program whose reads are not known.
-    TIME = auto()  #: It read times that were not in program order.
+    TIME = auto()  #: It read times that were not in program order, or not the script's.
     LOCK = auto()  #: It took this lock, and was not the oldest task.
 
 

@@ -77,7 +77,7 @@ _REASONS = {
     Cause.OPENED: "or may have, on the disk, through a program that Tessel cannot follow",
     Cause.KEPT: "or may have, through a library that had read it before it changed",
     Cause.UNTRIED: "which has changed, so this call has to show that no library keeps it",
-    Cause.TIME: "whose time was out of order. To avoid that, make it a ReadFile",
+    Cause.TIME: "whose time was not settled. To avoid that, sync it before the call",
     Cause.LOCK: "a lock, so its calls now run in order. To avoid that, untrack the lock too",
 }
 

@@ -1,7 +1,9 @@
-"""Whether the times that a task read of undeclared files were in program order with its others."""
+"""Whether the times that a task read were in program order, and those that the script will see."""
 
 import math
 from itertools import pairwise
+
+from msgspec.structs import replace
 
 from tessel.paths import true_times
 from tessel.paths.dates import Dates, this_run
@@ -21,7 +23,12 @@ class Order:
         self._past, self._dates = past, dates
 
     def misplaced(self, times: list[Shown], ticket: int) -> str | None:
-        """Return one of the undeclared paths, unless all is in order."""
+        """Return one of the paths, unless all is well."""
+        for each in self._oldest_first([each for each in times if each.exact_at], ticket):
+            if self._real(each, ticket, len(times)).time_ns != each.time_ns:
+                return path_of(each.exact_at)
+        if not any(each.name for each in times):
+            return None
         truths = [(self._truth(each, ticket), each.time_ns) for each in times]
         for truth, shown in truths:  # The disk's change time only says when it was published.
             if truth.is_change and truth.back is None and truth.time_ns != shown:
@@ -32,16 +39,24 @@ class Order:
         return path_of(max(each.name for each in times))
 
     def real(self, times: list[Shown], ticket: int) -> list[Shown]:
-        """Return all but pending inputs' times, each with its place if that is in this run."""
-        real = []
-        for each in (self._truth(each, ticket) for each in times if each.name or each.back is None):
-            path, when = path_of(each.name), each.time_ns
-            if each.back is not None:
-                when = self._dates.fix(path, ticket - each.back, each.later, len(times))
-            version = self._dates.versions_at(path, [when]).get(when)
-            back = None if version is None else ticket - version
-            real.append(Shown(when, each.name, back, is_change=each.is_change))
-        return real
+        """Return those that may not be made up, each with its place if that is in this run."""
+        wanted = [each for each in times if each.name or each.exact_at or each.back is None]
+        return [self._real(each, ticket, len(times)) for each in self._oldest_first(wanted, ticket)]
+
+    def _oldest_first(self, times: list[Shown], ticket: int) -> list[Shown]:
+        """Of each version, so that its times are spread evenly."""
+        return sorted(times, key=lambda each: -self._truth(each, ticket).later)
+
+    def _real(self, shown: Shown, ticket: int, ranks: int) -> Shown:
+        truth = self._truth(shown, ticket)
+        path, when = path_of(shown.name or shown.exact_at), truth.time_ns
+        if truth.back is not None:
+            when = self._dates.fix(path, ticket - truth.back, truth.later, max(ranks, shown.ranks))
+            if not shown.name:
+                return replace(shown, time_ns=when)
+        version = self._dates.versions_at(path, [when]).get(when)
+        back = None if version is None else ticket - version
+        return Shown(when, shown.name, back, is_change=shown.is_change)
 
     def _truth(self, shown: Shown, ticket: int) -> Shown:
         if not shown.name:

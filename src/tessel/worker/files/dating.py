@@ -60,6 +60,7 @@ class Dating:
         self._began_ns = self._now()
         self.anchors: set[tuple[int, int]] = set()  #: See `values.times.Times`.
         self.trees: list[Dated] = []
+        self.settled: dict[Moment, int] = {}  #: The times that the script will see, if it has said.
 
     def give(self, files: list[Undated]) -> bool:
         """Return False, and do nothing, if they do not fit around the times that `trees` have."""
@@ -131,7 +132,7 @@ class Dating:
             others = (end for each in kept if each is not ends for end in each)
             if any(_between(ends, [*moments, *dict(fixed), *others])):
                 return None
-        fixed += (pair for ends in kept for pair in ends.items())
+        fixed += (pair for ends in (*kept, self.settled) for pair in ends.items())
         times, step = dict(fixed), max(_STEP_NS, self._resolution_ns)
         room = step * (len(moments) + 1)
         latest = self._began_ns - (not self._is_exact) * self._tick_ns

@@ -71,8 +71,10 @@ class Given:
         return {path: sight.shape is Shape.FOLDER for path, sight in found.items()}
 
     def times(self, call: Call) -> list[Shown]:
-        """Return those that the script has given for undeclared files."""
-        return self._times(self.choose(call))
+        """Return those that the script has given, or gave to a call that is now done."""
+        given = self._times(self.choose(call))
+        before = (each for read in self._found_before for each in read.times)
+        return given + [each for each in before if each.exact_at and not each.name]
 
     def lay(self, layers: list[int], declared: set[str]) -> None:
         above = frozenset().union(*map(with_parents, declared))

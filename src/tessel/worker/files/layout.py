@@ -34,7 +34,7 @@ from tessel.values import origin, times
 from tessel.values.errors import TaskMisuse
 from tessel.worker.files import linking
 from tessel.worker.files.catalog import Catalog
-from tessel.worker.files.dating import Dated, Dating, Origin, Undated
+from tessel.worker.files.dating import Dated, Dating, Moment, Origin, Undated
 from tessel.worker.files.footprint import is_inside
 from tessel.worker.files.mentions import SCRATCH
 from tessel.worker.files.moves import Moves
@@ -226,7 +226,7 @@ class Layout:
         for use in uses:
             if not use.catalog.census.items and use.sources:
                 use.catalog.census.update(root + use.real)
-        if not self._date(may_keep=True):
+        if not self._date(may_keep=not self.dating.settled):
             self._date(may_keep=False)
         for use in uses:
             self._take_census(use, root + use.real)
@@ -274,6 +274,11 @@ class Layout:
         """Say whether a call that has just ended has read the time of any of its inputs."""
         items = (item for use in self.uses for item in use.catalog.census.items.values())
         return self._view.statuses.asking(item[5] for item in items)
+
+    def holder_of(self, moment: Moment) -> Use:
+        """Return an input among whose made-up times this one is."""
+        ends = ((use, use.catalog.dated.ends) for use in self.uses if use.catalog.dated)
+        return next(use for use, its in ends if its and min(its) <= moment <= max(its))
 
     def passing_times(self) -> Iterator[int]:
         """Yield the inputs' times that are new in each run; see `core.seen_times`."""

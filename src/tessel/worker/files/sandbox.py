@@ -131,7 +131,9 @@ class Sandbox:
             layout = Layout(description, call, self.view, self._shelf, self._inputs)
             given = self.undeclared.given.folders(call) if self.undeclared.is_busy else {}
             for each in self.undeclared.given.times(call) if self.undeclared.is_busy else ():
-                if each.back is not None:
+                if each.back is not None and each.exact_at:
+                    layout.dating.settled[call.ticket - each.back, -each.later] = each.time_ns
+                elif each.back is not None:
                     layout.dating.anchors.add((call.ticket - each.back, each.time_ns))
             outputs = [use.real for use in layout.uses if use.mode & tree.WRITE]
             try:
@@ -207,6 +209,7 @@ class Sandbox:
         self._layout, self._is_tidy, self._old_reads = None, True, []
         self.view.clear()
         self.view.statuses.shown.clear()
+        self.view.statuses.exact.clear()
         self.view.statuses.changed.clear()
         if self._open_files.logs:
             self._open_files.forget_closed()
@@ -281,7 +284,7 @@ class Sandbox:
             inputs = (use.real for use in declared if use.mode & tree.READ)
             unlike = (path for path in inputs if untraced.is_unlike_disk(path, self.view.root))
             self._notes += (("server", path) for path in islice(unlike, 1))
-        if entries and statuses.shown:
+        if statuses.exact or (entries and statuses.shown):
             self._note_times(call, entries)
         twins = []
         if state & NOTED and self._table.paths_with(inodes.LINKED):
@@ -330,21 +333,29 @@ class Sandbox:
         return faults + self.undeclared.take_faults()
 
     def _note_times(self, call: Call, entries: dict[str, Entry]) -> None:
-        """Only the script knows where an undeclared file's time belongs among the others."""
-        shown, times = self.view.statuses.shown.copy(), []
+        """Only the script knows a pending file's time, and where an undeclared file's belongs."""
+        shown, exact, times = self.view.statuses.shown.copy(), self.view.statuses.exact, []
         for path, (flags, found) in entries.items():
             is_read = found and S_ISREG(found.mode) and not flags & (DECLARED | WRITTEN)
             for key in ((found.inode, False), (found.inode, True)) if found and is_read else ():
                 if key in shown and not is_untracked(path):
                     one = Shown(shown.pop(key), name_of(path), is_change=key[1])
+                    if one.time_ns in exact and self.undeclared.given.at(path):
+                        one.exact_at = one.name
                     times += [one] * path.startswith("/")
-        for when in set(shown.values()) if times else ():
-            origin = self._layout.dating.meaning_of(when) if self._layout else None
-            if isinstance(origin, tuple):
-                times.append(Shown(when, b"", call.ticket - origin[0], -origin[1]))
-            elif origin is not None:
-                times.append(Shown(when))
-        if len(times) > 1 or any(each.is_change for each in times):
+        if layout := self._layout:
+            settled = {when: moment for moment, when in layout.dating.settled.items()}
+            has_undeclared = bool(times)
+            for when in set(shown.values()) if has_undeclared else exact.copy():
+                origin = settled.get(when) or layout.dating.meaning_of(when)
+                if isinstance(origin, tuple):
+                    times.append(one := Shown(when, b"", call.ticket - origin[0], -origin[1]))
+                    if when in exact and origin[0] < call.ticket:
+                        use = layout.holder_of(origin)
+                        one.exact_at, one.ranks = name_of(use.real), len(use.catalog.census.items)
+                elif origin is not None and has_undeclared:
+                    times.append(Shown(when))
+        if len(times) > 1 or any(each.is_change or each.exact_at for each in times):
             self.undeclared.add_reads([Read(b"", FOLDER, times=times)])
 
     def _finish_writing(self) -> None:

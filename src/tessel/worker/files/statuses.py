@@ -10,9 +10,11 @@ import os
 import sys
 from collections.abc import Callable, Container, Iterable
 from stat import ST_CTIME, ST_INO, ST_MTIME
+from types import FrameType
 from typing import Any
 
 from tessel.intercept.preload import LIBRARY
+from tessel.values.modules import is_user_file
 from tessel.worker.files.table import HAS_UNTRACED, Table
 
 LOCKED_SHARED = "k"  #: An event: a traced program has locked one of the store's files.
@@ -42,6 +44,7 @@ class Statuses:
         self.finer: dict[int, int] = {}  #: By inode: inputs' times that the disk cannot hold.
         #: The times that the call is sure to have read, by inode and whether it is a change time.
         self.shown: dict[tuple[int, bool], int] = {}
+        self.exact: set[int] = set()  #: Those that the user's own code has read.
         #: The true change times of undeclared files, by inode and the disk's.
         self.changed: dict[tuple[int, int], int] = {}
         self.sources: set[int] = set()  #: Real times that the call may have copied.
@@ -129,8 +132,21 @@ class Statuses:
         caller = sys._getframe(1).f_back
         module = str(caller.f_globals.get("__name__")) if caller else ""
         if not module.startswith(_TOOLING):
-            is_copy = module == "shutil"  # That shows only if it is `kept`.
+            is_copy = module in ("shutil", "pathlib._os")  # That shows only if it is `kept`.
             self._ask(tuple.__getitem__(status, ST_INO), Asking.MAYBE if is_copy else Asking.SURE)
             if not is_copy:
-                self.shown.setdefault((status.st_ino, is_change), self._finest(status, is_change))
+                when = self._finest(status, is_change)
+                self.shown.setdefault((status.st_ino, is_change), when)
+                if self._is_for_user(caller):
+                    self.exact.add(when)
         return not module.startswith(_TOOLING)
+
+    def _is_for_user(self, frame: FrameType | None) -> bool:
+        """Installed libraries read the times of the files that they open, as keys for caches."""
+        while frame:
+            package = str(frame.f_globals.get("__name__")).partition(".")[0]
+            if package not in sys.stdlib_module_names:
+                with self._table:
+                    return package == "tessel" or is_user_file(frame.f_code.co_filename)
+            frame = frame.f_back
+        return True

@@ -1,0 +1,53 @@
+"""Which calls run again for the time of a pending file."""
+
+import pytest
+
+from tests.promises.snippets import run
+from tests.support.scripts import EMBEDDED, write_files
+
+LIBRARY = {
+    "reader.py": "import os\ndef load(path):\n    return os.path.getmtime(path) and 1990\n",
+    "reader-1.dist-info/RECORD": "reader.py,,\n",
+    "reader-1.dist-info/METADATA": "Name: reader\nVersion: 1\n",
+}
+
+
+@pytest.mark.parametrize(
+    ("deed", "runs"),
+    [
+        ("os.stat(path).st_size, os.stat(path)[6], os.path.getsize(path)", 1),
+        ("shutil.copy2(path, copy)", 1),
+        ("subprocess.run(['cp', '-p', path, copy], check=True)", 1),
+        ("reader.load(path)", 1),
+        ("os.path.getmtime(path)", 2),
+    ],
+)
+def test_only_a_call_that_asks_for_the_time_itself_runs_again(tmp_path, deed, runs):
+    write_files(tmp_path, LIBRARY)
+    body = f"""
+        import reader, shutil, subprocess
+        from pathlib import Path
+
+        @task
+        def write(path: tessel.WriteFile, log):
+            while not os.path.exists(log):
+                time.sleep(0.01)
+            Path(path).write_text("1990")
+
+        @task
+        def use(path: tessel.ReadFile, copy: tessel.WriteFile, log):
+            Path(copy).touch()
+            {deed}
+            with open(log, "a") as file:
+                file.write(path)
+            while len(set(Path(log).read_text())) < 2:  # So the two must run at once.
+                time.sleep(0.01)
+
+        log = tessel.untracked(os.path.abspath("log"))
+        for member in "ab":
+            write(member, log), use(member, member + ".copy", log)
+        Path(log).touch()
+    """
+    outcome = run(EMBEDDED, tmp_path, body)
+    assert outcome.status == 0, str(outcome)
+    assert sorted((tmp_path / "log").read_text()) == sorted("ab" * runs)
