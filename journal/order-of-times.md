@@ -13,6 +13,7 @@ If the order is wrong, the call runs again. It is given the undeclared files' re
 
 **The very time.** Order was not enough: with one writer, `date("restart") == getmtime("restart")` was `False`. A call whose own code reads a pending file's time,
 itself or through the standard library, now runs again. The script settles that time, gives it to the call, and later publishes the file with it.
+A resume that dates the file anew runs the call again too.
 Sizes and `shutil`'s copies do not count. Nor do installed libraries, since xarray's ensembles would run twice. `tarfile`, `zipfile` and `filecmp` do.
 
 Sixteen members' readers made 32 attempts, in each of three runs, and a chain of eight made 17, 18 and 18. The machine was too busy to time them.

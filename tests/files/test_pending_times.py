@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.files.test_second_runs import FAIL, Study
 from tests.promises.snippets import run
 from tests.support.scripts import EMBEDDED, write_files
 
@@ -51,3 +52,15 @@ def test_only_a_call_that_asks_for_the_time_itself_runs_again(tmp_path, deed, ru
     outcome = run(EMBEDDED, tmp_path, body)
     assert outcome.status == 0, str(outcome)
     assert sorted((tmp_path / "log").read_text()) == sorted("ab" * runs)
+
+
+def test_a_task_and_the_script_agree_after_a_resume(tmp_path):
+    lines = """
+write("restart")
+seen = task(date)("restart")
+print(seen == date("restart"))
+"""
+    lines = "def date(path: ReadFile):\n    return os.path.getmtime(path)" + lines
+    study = Study(EMBEDDED, tmp_path)
+    assert study.run(lines + FAIL, status=1).stdout == "True\n"
+    assert study.run(lines).stdout == "True\n"

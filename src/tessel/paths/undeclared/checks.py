@@ -249,7 +249,7 @@ class Checker:
                 ):
                     return Stale(path_of(name), False, Cause.RESUME, [])
             return None
-        if read.times and report.floor >= 0:
+        if read.times and (report.floor >= 0 or any(each.exact_at for each in read.times)):
             misplaced = self._order.misplaced(read.times, ticket)
             return Stale(misplaced, False, Cause.TIME, [], times=read.times) if misplaced else None
         if read.program and read.name:
