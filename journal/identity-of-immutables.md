@@ -50,6 +50,14 @@ Numbers are not followed, and a match by content can be wrong. So the user's `is
 They refuse two equal values if such a value has travelled, and one object that was matched by content alone. That also refuses some
 tests that were right, such as `results[0] is results[1]` for equal tuples that each call made.
 
+To compare two calls of `id`, the check first kept each value, so finalizers ran late. Now it keeps a value only if that is at most
+1 KiB and can have no finalizer. Of any other it has the address, a hash of the contents, and weak references to a tuple's objects.
+A dead reference shows that the address was reused. Lists and dicts have none, so reuse of theirs is refused, unless no tuple with
+those types was ever decoded. Letting go at the next sync would still be late, and a list that is harmless now may get a finalizer later.
+
+A copy that is not kept frees its address while its original lives, so two values could get one `id`. Strings and tuples give way to
+their originals. For other values that cannot be kept, `id` is refused at once.
+
 The check is spliced into bytecode. Rewriting the source for workers would have changed fingerprints, and missed functions that have none.
 Code with no gate, as at a plain prompt, is traced while a frame of it that has such a test runs (`script/ungated.py`).
 

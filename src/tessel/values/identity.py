@@ -10,14 +10,16 @@ import enum
 import fractions
 import operator
 import pathlib
+import sys
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from types import CodeType, FrameType
-from typing import Any
+from typing import Any, NamedTuple
 
 from tessel.cpython.splicing import with_hook_for_is
 from tessel.values import _identity, after_import, errors, hooks
 from tessel.values.by_class import ByClass
-from tessel.values.modules import is_user_file
+from tessel.values.modules import is_user_class, is_user_file
 
 _ATOMS = str, bytes, int, float
 _COPIED = (
@@ -25,6 +27,7 @@ _COPIED = (
     *(datetime.date, datetime.time, datetime.timedelta, datetime.tzinfo, pathlib.PurePath),
 )
 _MOST_HASHES = 2**17
+_MOST_BYTES_KEPT = 1024  # Of one value.
 
 
 class _Seen:
@@ -40,6 +43,14 @@ class _Seen:
 
     def __contains__(self, value: Any) -> bool:
         return len(self.hashes) > _MOST_HASHES or hash(value) in self.hashes
+
+
+class _Identified(NamedTuple):
+    """What is remembered of a value whose `id` was taken."""
+
+    address: int
+    members: list[weakref.ref[Any]]  #: If one has ended, another object has its address.
+    kept: Any  #: The value, if that does no harm. Then no other can get its address.
 
 
 class _Hook:
@@ -64,7 +75,9 @@ have_arrived: Callable[[list[Any]], bool] = lambda atoms: (  # noqa: E731
 )
 refusal: Callable[[str], BaseException] = errors.misuse  #: One that stands if it is caught.
 merged_tuples: set[int] = set()  #: The same for `tuples`, by id.
-identified: dict[int, Any] = {}  #: The doubtful values whose `id` was taken, by their contents.
+#: The shapes of the `tuples` that were decoded, and of those let go while the script had them.
+decoded_shapes, dropped_shapes = _Seen(), _Seen()
+identified: dict[int, _Identified] = {}  #: The doubtful values, by the hash of their contents.
 
 
 def watch(code: CodeType) -> CodeType:
@@ -148,19 +161,78 @@ def check_pair(first: Any, second: Any) -> None:
             hooks.found_apart(first, second)
         return
     if _is_merged(first) if first is second else _are_alike(first, second) and _may_be_copy(first):
-        raise refusal(
-            f"this line tests the identity of equal values of type {type(first).__name__}, and such"
-            " a value has been copied between processes. Compare them with == instead of `is` or"
-            " `id`, or use None, an Enum or object() as a sentinel"
-        )
+        raise _equals_refusal(first)
+
+
+def _equals_refusal(value: Any) -> BaseException:
+    return refusal(
+        f"this line tests the identity of equal values of type {type(value).__name__}, and such"
+        " a value has been copied between processes. Compare them with == instead of `is` or"
+        " `id`, or use None, an Enum or object() as a sentinel"
+    )
+
+
+def shape(value: tuple[Any, ...]) -> tuple[type, ...]:
+    return type(value), *map(type, value)
+
+
+def _can_keep(value: Any) -> bool:
+    """Say whether it is small, and nothing in it can ever have a finalizer."""
+    parts, size = [value], 0
+    for part in parts:
+        cls = type(part)
+        if part is None or issubclass(cls, bool | enum.Enum):
+            continue
+        has_state = cls.__dictoffset__ or (is_user_class(cls) and not issubclass(cls, tuple))
+        if not is_copied[cls] or has_state or cls.__weakrefoffset__ or hasattr(cls, "__del__"):
+            return False
+        if (size := size + sys.getsizeof(part)) > _MOST_BYTES_KEPT:
+            return False
+        if issubclass(cls, tuple):
+            parts += part
+        elif cls is slice:
+            parts += part.start, part.stop, part.step
+        elif issubclass(cls, datetime.datetime | datetime.time):
+            parts.append(part.tzinfo)
+    return True
+
+
+def _has_original(value: Any) -> bool:
+    """Say whether a copy would have given way to the script's own object."""
+    if issubclass(type(value), tuple):
+        return not (shape(value) in dropped_shapes and shape(value) in decoded_shapes)
+    return type(value) is str
+
+
+def _key(leaf: Any) -> Any:
+    cls = type(leaf)
+    if cls is slice or (cls in (int, float) and leaf == -1):  # It may have no hash, or that of -2.
+        return repr(leaf)
+    return leaf if is_copied[cls] else id(leaf)
 
 
 def _check_id(value: Any) -> None:
-    if _may_be_copy(value):
-        leaves = (leaf if is_copied[type(leaf)] else id(leaf) for leaf in _leaves(value))
-        if (key := hash((type(value), *leaves))) in identified:
-            check_pair(identified[key], value)
-        identified[key] = value
+    if not _may_be_copy(value):
+        return
+    keeps = _can_keep(value)
+    if not (keeps or _has_original(value)):  # A copy's address is free before its original's.
+        raise refusal(
+            f"this line takes the `id` of a value of type {type(value).__name__}, which may have"
+            " been copied between processes. Use the value itself as the key, or compare with =="
+        )
+    leaves = [*_leaves(value)]
+    objects = [e for e in leaves if not (is_copied[type(e)] or e is None or type(e) is bool)]
+    members = [weakref.ref(each) for each in objects if type(each).__weakrefoffset__]
+    key = hash((type(value), *map(type, leaves), *map(_key, leaves)))
+    # A list or dict at an old address looks like the old one, so ask if such a tuple ever came.
+    is_own = len(members) < len(objects) and not (hooks.in_worker or shape(value) in decoded_shapes)
+    earlier = None if is_own else identified.get(key)
+    if earlier and all(member() is not None for member in earlier.members):
+        if keeps and earlier.kept is not None:
+            check_pair(earlier.kept, value)
+        elif earlier.address != id(value) or _is_merged(value):
+            raise _equals_refusal(value)
+    identified[key] = _Identified(id(value), members, value if keeps else None)
 
 
 _is_checked = ByClass(lambda cls: _has_copies(cls) or _is_array(cls))

@@ -36,8 +36,8 @@ def keep(found: Iterable[tuple[Any, ...]]) -> None:
 
 def swap(copy: Any, *, keeps: bool) -> Any:
     """With `keeps`, a tuple that has no original becomes one."""
-    is_tuple = issubclass(type(copy), tuple) and not own_dict(copy)
-    if not (is_tuple and (keeps or (type(copy), len(copy)) in _shapes)):
+    identity.decoded_shapes.add((identity.shape(copy),))
+    if own_dict(copy) or not (keeps or (type(copy), len(copy)) in _shapes):
         return copy
     while _new:
         address, _ = _new.popitem()
@@ -59,7 +59,10 @@ def sweep(must_go: Callable[[Any], bool] | None = None) -> bool:
         return False
     _credit = 0
     for address in reversed([*kept]):
-        if sys.getrefcount(kept[address]) <= _UNHELD or (must_go and must_go(kept[address])):
+        is_held = sys.getrefcount(kept[address]) > _UNHELD
+        if not is_held or (must_go and must_go(kept[address])):
+            if is_held:
+                identity.dropped_shapes.add((identity.shape(kept[address]),))
             if _ids.get(key := _keys.pop(address, None)) == address:
                 del _ids[key]
             _new.pop(address, None)
