@@ -56,7 +56,7 @@ class Cause(Enum):
     UNTRIED = auto()  #: Line by line, one may have.
     TRIED = auto()  #: It has passed a trial for that, but the result is spoilt.
     UNSEEN = auto()  #: It ran a program whose reads are not known.
-    TIME = auto()  #: It read times that were not in program order.
+    TIME = auto()  #: It read times that were not in program order, or not the script's.
     LOCK = auto()  #: It took this lock, and was not the oldest task.
 
 
@@ -249,7 +249,7 @@ class Checker:
                 ):
                     return Stale(path_of(name), False, Cause.RESUME, [])
             return None
-        if read.times and report.floor >= 0:
+        if read.times and (report.floor >= 0 or any(each.exact_at for each in read.times)):
             misplaced = self._order.misplaced(read.times, ticket)
             return Stale(misplaced, False, Cause.TIME, [], times=read.times) if misplaced else None
         if read.program and read.name:
