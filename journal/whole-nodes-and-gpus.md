@@ -33,6 +33,21 @@ its unit. Keeping it for the same job's next call would be quicker, and needs a 
 For the same reason no kept worker can run such calls, so [their trials](trials-for-private-state.md#calls-with-gpus) do without one.
 A call with no `gpus` still sees all devices: hiding them would send a script that is right on 0.3.2 to the CPU in silence.
 
+### Calls in the script's process
+
+Under `--sequential`, a `gpus=0` call that started the runtime left all later calls on the CPU, in silence. So it did under `--check`,
+and for calls that a stop has sent to the script.
+
+| Option | Verdict |
+| --- | --- |
+| A process for each call | Debuggers need one process, and calls are sent to the script for the state that it has. |
+| Refuse only two different `gpus` | A plain call, or the script, would still see the first call's devices. Nothing shows whether they ask. |
+| Watch `getenv` | Misses a runtime that started before `import tessel`, and PyTorch's own reading in Python. It would also refuse only after a long call. |
+| Refuse any call whose devices are not the script's | Refuses tasks that only start programs, which are right. |
+| **Refuse those only if loaded code holds the variable's name** | Needs no list of libraries. With the import at the top, it stops before the call. |
+
+The cost is that a `gpus=1` PyTorch ensemble needs `CUDA_VISIBLE_DEVICES=0` to run line by line on a machine with several GPUs.
+
 ## Ranks on other machines
 
 | Option | Verdict |

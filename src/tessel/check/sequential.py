@@ -10,13 +10,12 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
+from tessel.check.gpus import Gpus
 from tessel.check.unfinished import join_unfinished, leave_unfinished
 from tessel.client.options import RunOptions
-from tessel.intercept import observer
 from tessel.launch.resources import peak_memory
 from tessel.script.engine import Engine
 from tessel.script.tasks import Options, Task
-from tessel.system import devices
 from tessel.values import allocation, origin, setup, threads
 
 
@@ -26,6 +25,7 @@ class Sequential(Engine):
         self._report_path = options.report and options.report.absolute()
         self._started, self._calls = time.perf_counter(), 0
         self._modules, self._pools = 0, threads.loaded_pools()
+        self._gpus = Gpus()
         join_unfinished(options)
 
     def call(
@@ -35,8 +35,10 @@ class Sequential(Engine):
             return task.function(*args, **kwargs)
         self._calls += 1
         self.in_task = True
+        has_gpus = task.options.gpus is not None
+        gpus = self._gpus.granted(task, caller) if has_gpus else contextlib.nullcontext()
         try:
-            with self._resources(task.options):
+            with gpus, self._resources(task.options):
                 return self.run(task, args, kwargs, caller)
         finally:
             self.in_task = False
@@ -59,7 +61,7 @@ class Sequential(Engine):
                 "stored_peak_bytes": 0,
             }
             self._report_path.write_text(json.dumps(figures, indent=2) + "\n")
-        return leave_unfinished(error)
+        return leave_unfinished(self._gpus.refusal or error)
 
     @contextlib.contextmanager
     def _resources(self, options: Options) -> Iterator[None]:
@@ -67,10 +69,6 @@ class Sequential(Engine):
             self._modules, self._pools = len(sys.modules), threads.loaded_pools()
             allocation.named.update(setup.named_variables())
         chosen, before = threads.in_force(origin.environment), dict(os.environ)
-        if options.gpus is not None:
-            with observer.paused():
-                found = devices.usable(origin.environment)
-            allocation.own_devices = devices.showing(origin.environment, found[: options.gpus])
         allocation.hosts = [socket.gethostname()] * options.nodes
         during = allocation.for_task(before, options.cores)
         changed = {name for name, _ in before.items() ^ during.items()}
@@ -80,7 +78,7 @@ class Sequential(Engine):
                 yield
         finally:
             _set_variables(changed, before)
-            allocation.grant, allocation.own_devices, allocation.hosts = None, {}, []
+            allocation.grant, allocation.hosts = None, []
 
 
 def _set_variables(names: set[str], environment: dict[str, str]) -> None:

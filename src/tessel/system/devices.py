@@ -1,6 +1,7 @@
 """A machine's GPUs, by the names that their runtime's variable takes."""
 
 import functools
+import os
 import re
 import subprocess
 from collections.abc import Mapping
@@ -13,6 +14,7 @@ _VARIABLES = (
     "ZE_AFFINITY_MASK",
 )
 _NONE = "", "-1", "NoDevFiles"  # The last is Slurm's.
+_DRIVERS = "/dev/nvidiactl", "/dev/kfd"  # Those whose runtimes read CUDA's variable.
 _LISTING_SECONDS = 60
 
 
@@ -26,6 +28,13 @@ def usable(environment: Mapping[str, str]) -> list[str]:
 def showing(environment: Mapping[str, str], devices: list[str]) -> dict[str, str]:
     """Return what to set, for a process to see only these."""
     return {_variable(environment): ",".join(devices)}
+
+
+def shows_only(environment: Mapping[str, str], variable: str, devices: list[str]) -> bool:
+    """Say whether to name these in the variable would change nothing."""
+    if variable in environment:
+        return usable({variable: environment[variable]}) == devices
+    return devices == _listed() and (bool(devices) or not any(map(os.path.exists, _DRIVERS)))
 
 
 def _variable(environment: Mapping[str, str]) -> str:
