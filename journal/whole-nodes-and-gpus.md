@@ -48,6 +48,11 @@ and for calls that a stop has sent to the script.
 
 The cost is that a `gpus=1` PyTorch ensemble needs `CUDA_VISIBLE_DEVICES=0` to run line by line on a machine with several GPUs.
 
+### Not run on a real GPU
+
+A machine with an H200 was asked for four times, and none could be started. All tests use stand-ins. So it is only assumed that a real
+runtime holds its variable's name as plain text. One that does not would escape the refusal.
+
 ## Ranks on other machines
 
 | Option | Verdict |
