@@ -22,6 +22,27 @@ for a trivial script on a running cluster, before the transaction added its watc
 
 With 5,270 tests, PyTorch and JAX, a whole run at `35b8dbf9` took 23 minutes, with some other work on the machine.
 
+## Repeating less
+
+At 5,900 tests CI took 29 minutes. The durations on 3.11 summed to 30,400 s, and those of the repeated tests to 34,100 s.
+All measurements below are from a busy machine.
+
+| Step | Result |
+| --- | --- |
+| `tests/versions.toml` names what runs on all versions, and what on two. The rest runs on 3.11 | 1,250 tests on each other Python, from 2,560, and under 14,700 s in all |
+| PyTorch installs beside the build, and C modules compile side by side | A fresh clone builds in 93 s, from 135 |
+| An earlier release is built once for each Python, and not by each worker or test | Not timed alone |
+| Each worker begins with a long test | Not timed alone |
+| conda-forge's optimised 3.11 | Not taken. 79 tests cost 265 CPU-seconds against 299, but it lacks CPython's own tests, which check the rewriting |
+| Temporary files on tmpfs | Not taken. CI waits for the processor, and tests use `/dev/shm` as their second file system |
+| Fewer slots, or one BLAS thread | No clear gain: 2.1 to 2.3 CPU-seconds for a trivial script either way |
+
+The price is that a fault of one version can pass, if only a test that is no longer repeated there shows it. In nine runs, five test functions failed only on another
+Python. The cases that failed still run on all four.
+
+From these sums a run should take about 20 minutes. Python 3.11 alone would take 14 with the build, so 15 needs cheaper runs.
+A script with one task imports 526 of Tessel's modules, and costs 1.4 CPU-seconds on a running cluster.
+
 ## Strict open bugs
 
 Each script states how it fails, as a pattern, and only that is the expected failure. The page of known issues is made from the same lines. The first strict run

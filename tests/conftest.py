@@ -1,6 +1,5 @@
 import contextlib
 import stat
-import zlib
 
 import hypothesis
 import pytest
@@ -9,7 +8,8 @@ from tessel.trees import tree
 
 pytest.register_assert_rewrite("tests.support")
 
-from tests.support.clusters import running_cluster  # noqa: E402 (after the line above)
+from tests.support import schedule  # noqa: E402 (after the line above)
+from tests.support.clusters import running_cluster  # noqa: E402
 
 _SHARED = "shared-"  # How the folders of fixtures that outlast a module begin.
 
@@ -19,21 +19,16 @@ hypothesis.settings.load_profile("ci")
 
 def pytest_addoption(parser):
     parser.addoption(
-        "--share", metavar="K/N", help="run only share K, from 0, of the --shared tests"
+        "--share", metavar="K/N", help="run what tests/versions.toml gives Python K, from 0, of N"
     )
-    parser.addoption("--shared", action="append", default=[], metavar="FOLDER")
 
 
+@pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
     if share := config.getoption("share"):
-        number, count = map(int, share.split("/"))
-        shared = tuple(config.getoption("shared"))
-        items[:] = [
-            item
-            for item in items
-            if not item.nodeid.startswith(shared)
-            or zlib.crc32(item.nodeid.encode()) % count == number
-        ]
+        items[:] = schedule.share_of(items, *map(int, share.split("/")))
+    if hasattr(config, "workerinput"):
+        items[:] = schedule.long_ones_first(items, config.workerinput["workercount"])
 
 
 @pytest.fixture(scope="session", autouse=True)

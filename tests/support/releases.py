@@ -1,9 +1,12 @@
 """Earlier releases, built from this repository's history, and an installation that switches."""
 
+import compileall
+import fcntl
 import shutil
 import subprocess
 import sys
 import sysconfig
+import tempfile
 import venv
 from pathlib import Path
 
@@ -17,6 +20,8 @@ COMMITS["0.3.2"] = "ab8a4c4"
 #: For a run that resumes a job of an earlier release.
 TAKE, REDO = ({"TESSEL_OLD_RESULTS": choice} for choice in ("take", "redo"))
 CURRENT = Path(tessel.__file__).parents[1]
+_CHECKOUT = Path(__file__).parents[2]
+_BUILT = _CHECKOUT / "build/releases" / sysconfig.get_config_var("SOABI")
 #: Before 0.3.0 a call waits if the collector happens to start while it is encoded. The
 #: next call then has other arguments, which no later run can match, not even one of that release.
 _COLLECT_ONLY_WHEN_ASKED = "import gc; gc.set_threshold(0)\n"
@@ -30,7 +35,18 @@ def since(first):
 
 def build_release(release, folder):
     """Put a release's package into `folder`, compiled for this Python. Return what to import."""
-    git, commit = ["git", "-C", Path(__file__).parents[2]], COMMITS[release]
+    built = _BUILT / COMMITS[release]
+    _BUILT.mkdir(parents=True, exist_ok=True)
+    with built.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not built.exists():
+            with tempfile.TemporaryDirectory(dir=_BUILT) as draft:
+                _build(release, draft).rename(built)
+    return shutil.copytree(built, Path(folder, "src"))
+
+
+def _build(release, folder):
+    git, commit = ["git", "-C", _CHECKOUT], COMMITS[release]
     if not shutil.which("git") or subprocess.call([*git, "cat-file", "-e", commit]):
         pytest.skip(f"needs git and a full clone, to build release {release} from commit {commit}")
     archive = subprocess.check_output([*git, "archive", commit, "src"])
@@ -43,6 +59,7 @@ def build_release(release, folder):
         options = ["-fno-delete-null-pointer-checks", "-Wl,-Bsymbolic", "-Wl,-z,now"]
         options += [f"-Wl,--version-script={file}" for file in source.rglob("preload/versions.h")]
         _compile(source / "tessel/_view", "-O2", *options, *preloaded, "-ldl", "-lpthread")
+    compileall.compile_dir(source, quiet=1)
     return source
 
 
