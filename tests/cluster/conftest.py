@@ -1,6 +1,7 @@
 import pytest
 
 from tests.cluster.get_etcd import get_etcd
+from tests.cluster.slurm import slurm  # noqa: F401 (a fixture)
 
 
 @pytest.fixture(scope="session")

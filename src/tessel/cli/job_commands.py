@@ -134,6 +134,8 @@ def logs(subject: str, directory: Path | None, lines: int) -> None:
         subject = ""  # All that an embedded cluster does is for its one job.
     cluster = Cluster(directory)
     names = list(cluster.owners_settings().members)
+    if cluster.settings().supply:
+        names = sorted(file.stem for file in cluster.log_file("slurm").parent.glob("*.log"))
     if subject in names:
         names = [subject]
     elif subject:

@@ -3,9 +3,12 @@
 start DIR NAME...     start these members in the background, unless they are running
 supervise DIR PID     keep all the members running for as long as process PID, our parent, does
 step DIR              as a task of a Slurm step, run this machine's members until they end
+batch DIR TICKET NAME...   as a batch script of `tessel run --slurm`, start a `task` on each machine
+task DIR TICKET NAME...    keep this machine's one of those nodes running
 stop DIR              stop this machine's members
 """
 
+import contextlib
 import functools
 import logging
 import os
@@ -14,13 +17,14 @@ import socket
 import sys
 from importlib import import_module
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
 from tessel.launch import logs, processes, templates
 from tessel.launch.network import own_address
 from tessel.launch.resources import share, share_of_gpus, usable_cores, usable_memory
-from tessel.launch.supervisor import fork, run_step, supervise
+from tessel.launch.supervisor import Members, fork, run_step, supervise
 from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings
 from tessel.system.errors import ClusterError
 from tessel.values import origin
@@ -35,6 +39,7 @@ def serve(
     machine: str | None = None,
     to_log_file: bool = False,
     expects_job: bool = False,
+    only_stores: bool = False,
 ) -> None:
     """Be one member until SIGTERM. `port` and `machine` are a node's.
 
@@ -68,18 +73,20 @@ def serve(
     from tessel.node.main import run_node
 
     sharers = [node.name for node in settings.nodes if node.machine == plan.machine]
+    slots = plan.slots or share(usable_cores(), plan.name, sharers)
+    memory = plan.memory or share(usable_memory(), plan.name, sharers)
     run_node(
         cluster,
         plan.name,
         data_dir,
-        slots=plan.slots or share(usable_cores(), plan.name, sharers),
-        memory=plan.memory or share(usable_memory(), plan.name, sharers),
+        slots=0 if only_stores else slots,
+        memory=0 if only_stores else memory,
         host=plan.host,
         port=port,
         machine=machine or socket.gethostname(),
         store_limit=plan.store_size,
         local=make_local_folder(settings, plan),
-        gpus=share_of_gpus(plan.name, sharers),
+        gpus=() if only_stores else share_of_gpus(plan.name, sharers),
     )
 
 
@@ -97,11 +104,54 @@ def _other_hosts(settings: Settings) -> list[str]:
     return [head.host for head in settings.heads]
 
 
-def _serve_planned(cluster: Cluster, name: str, *, expects_job: bool = False) -> None:
+def _serve_forked(cluster: Cluster, plan: HeadPlan | NodePlan, **manner: Any) -> None:
     try:
-        serve(cluster, cluster.settings().members[name], to_log_file=True, expects_job=expects_job)
+        serve(cluster, plan, to_log_file=True, **manner)
     except ClusterError as error:
         sys.exit(str(error))
+
+
+def _serve_planned(cluster: Cluster, name: str) -> None:
+    _serve_forked(cluster, cluster.settings().members[name])
+
+
+def _supervise(cluster: Cluster, owner: int) -> None:
+    """Run an embedded cluster. A node that has been in an allocation runs here with no cores."""
+    settings = cluster.settings()
+    names = dict.fromkeys([*settings.members, *(p.name for p in cluster.path.glob("data/node*"))])
+
+    def run(name: str) -> None:
+        plan = settings.members.get(name)
+        if plan and (isinstance(plan, HeadPlan) or not settings.supply):
+            _serve_forked(cluster, plan, expects_job=True)
+        else:
+            plan = NodePlan(name, settings.heads[0].host, local="none")
+            _serve_forked(cluster, plan, only_stores=True)
+
+    if settings.supply is None:
+        supervise(cluster, lambda _: names, run, owner)
+        return
+    from tessel.launch.demand.supplier import Supplier
+
+    def at_home(members: Members) -> list[str]:
+        names.update(dict.fromkeys(away := supplier.tend(members.is_free)))
+        return [name for name in names if name not in away]
+
+    import_module("tessel.node.main")  # Once, for all the nodes that are forked.
+    with contextlib.closing(Supplier(cluster, settings.supply)) as supplier:
+        supervise(cluster, at_home, run, owner)
+
+
+def _in_allocation(cluster: Cluster, action: str, ticket: str, *nodes: str) -> None:
+    from tessel.launch.demand.batch import run_batch, run_task
+
+    def run(name: str) -> None:
+        _serve_forked(cluster, NodePlan(name, "", machine=os.environ["SLURMD_NODENAME"]))
+
+    if action == "batch":
+        run_batch(cluster, ticket, list(nodes))
+    else:
+        run_task(cluster, ticket, list(nodes), run)
 
 
 def _detach(cluster: Cluster, name: str) -> None:
@@ -114,6 +164,9 @@ def main(action: str, directory: str, *words: str) -> None:
     if action == "stop":  # It needs no settings, which may be damaged.
         processes.stop(cluster)
         return
+    if action in ("batch", "task"):  # The job may have been discarded while this was queued.
+        _in_allocation(cluster, action, *words)
+        return
     plans, run = cluster.settings().members, functools.partial(_serve_planned, cluster)
     if action in ("start", "step"):  # Once, for all the members that are forked.
         import_module("tessel.head.main"), import_module("tessel.node.main")
@@ -123,9 +176,7 @@ def main(action: str, directory: str, *words: str) -> None:
             if not processes.is_running(cluster, name):
                 fork(functools.partial(_detach, cluster, name))
     elif action == "supervise":
-        supervise(
-            cluster, list(plans), functools.partial(run, expects_job=True), owner=int(words[0])
-        )
+        _supervise(cluster, owner=int(words[0]))
     elif action == "step":
         here = os.environ["SLURMD_NODENAME"]
         run_step(cluster, [name for name in plans if plans[name].machine == here], run)

@@ -1,5 +1,6 @@
 """`tessel run`."""
 
+import os
 import sys
 from argparse import SUPPRESS, ArgumentTypeError
 from pathlib import Path
@@ -27,6 +28,16 @@ def _json_output(text: str) -> Path:
     return path.absolute()
 
 
+def _with_slurm_options(words: list[str]) -> list[str]:
+    """The word after `--slurm` is its value, though it begins with a dash."""
+    for at, word in enumerate(words[:-1]):
+        if word == "--slurm":
+            return [*words[:at], f"--slurm={words[at + 1]}", *words[at + 2 :]]
+        if os.path.isfile(word) and words[at - 1 : at] not in (["--report"], ["--trace"]):
+            break  # It is the script.
+    return words
+
+
 def _with_kept_paths(words: list[str]) -> list[str]:
     """The word after `--keep` is a path to keep, unless it is the script or another option."""
     end = next((at for at, word in enumerate(words) if word.endswith(".py")), 0)
@@ -42,6 +53,9 @@ def _with_kept_paths(words: list[str]) -> list[str]:
 @command(
     options.SCRIPT,
     options.cluster("an embedded cluster"),
+    option("--slurm", metavar='"OPTIONS"', help="get nodes as needed, with these sbatch options"),
+    options.number("--max-nodes", among=range(1, 10_001), help="the most that --slurm asks for"),
+    flag("--detach", "go on in the background, and after you log out"),
     option("--job", metavar="NAME", help="the job's name (default: the script and its arguments)"),
     option("--moved-from", type=Path, metavar="FOLDER", help="resume here a job that ran there"),
     flag("--fresh", "discard an unfinished job of this name, or what --reuse would use"),
@@ -62,9 +76,16 @@ def _with_kept_paths(words: list[str]) -> list[str]:
     flag("--sequential", "run line by line in one process"),
     flag("--check", "also report wrong declarations and missing syncs"),
     usage=options.SCRIPT_USAGE,
-    respell=_with_kept_paths,
+    respell=lambda words: _with_kept_paths(_with_slurm_options(words)),
 )
-def run(script: list[str], directory: Path | None, **given: Any) -> None:
+def run(
+    script: list[str],
+    directory: Path | None,
+    slurm: str | None,
+    max_nodes: int | None,
+    detach: bool,
+    **given: Any,
+) -> None:
     """Run a script. After a crash or Ctrl-C, the same command resumes it."""
     if given["trace"] and (given["sequential"] or given["check"]):
         sys.exit("tessel: --trace shows a parallel run, and cannot go with --sequential or --check")
@@ -74,6 +95,23 @@ def run(script: list[str], directory: Path | None, **given: Any) -> None:
         sys.exit("tessel: --keep undoes nothing, and cannot go with --undo; `--keep PATH` can")
     if given["fresh"] and (given["undo"] or given["kept_paths"]):
         sys.exit("tessel: --fresh undoes nothing, and cannot go with --undo or `--keep PATH`")
+    if (slurm is None) != (max_nodes is None):
+        sys.exit('tessel: --slurm and --max-nodes go together: --slurm "-t 60" --max-nodes 4')
+    if slurm is not None and (given["sequential"] or given["check"]):
+        sys.exit("tessel: --sequential and --check run on this machine, and cannot go with --slurm")
+    if slurm is not None and directory:
+        sys.exit(
+            "tessel: --slurm gives the job nodes of its own, so leave out --cluster and unset"
+            " TESSEL_CLUSTER. To choose where its data goes, set TESSEL_HOME"
+        )
+    if slurm is not None and max_nodes:
+        from tessel.launch.demand import requests
+
+        given["supply"] = requests.parse(slurm, max_nodes)
+    if detach:
+        from tessel.cli.detach import start_detached
+
+        sys.exit(start_detached(script))
 
     from tessel.client.options import RunOptions
     from tessel.script.start import runner

@@ -2,7 +2,10 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
+
+if TYPE_CHECKING:
+    from tessel.net.cluster import Supply
 
 
 class RunOptions(NamedTuple):
@@ -27,3 +30,4 @@ class RunOptions(NamedTuple):
     has_flags: bool = True  #: False unless this is `tessel run`.
     is_resumable: bool = True  #: False if no later run could have this job's name.
     rehearses: str = ""  #: The title of the job of which this is a run that never commits.
+    supply: "Supply | None" = None  #: The embedded cluster's nodes are to come from Slurm.

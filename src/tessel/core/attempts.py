@@ -30,6 +30,7 @@ class Unit:
     pieces: int = 0  #: Of a bundle.
     expected_bytes: int = 0
     sent_at: float = 0.0
+    was_queued: bool = False  #: Its node had too few free cores then.
     fetched: Collection[int] = ()  #: The extents that its node was told to get.
     stage: Stage = Stage.SENT
     blockers: int = 0  #: Units that it read from, and that are not yet in a ledger batch.

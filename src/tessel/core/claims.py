@@ -58,7 +58,10 @@ class Claims:
 
     def join(self, host: Host) -> None:
         member, granted = host.member, self._granted
-        self._set(host, member.cores if granted is None else granted.get(member.name, 0.0))
+        self._set(
+            host,
+            member.cores if granted is None or not member.cores else granted.get(member.name, 0.0),
+        )
 
     def place(self, host: Host) -> None:
         """Call whenever a host's health may have changed."""

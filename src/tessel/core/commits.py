@@ -67,6 +67,10 @@ class Commits:
             if maker.crew is not unit.crew:
                 _depend(unit, maker)
 
+    def unfinished_hosts(self) -> set[Host | None]:
+        """Return those that have run a unit which is not yet done."""
+        return {unit.host for unit in self._makers.values()}
+
     def split(self, unit: Unit, count: int) -> Unit:
         """Return a unit's first tasks as a unit of their own, which the rest then follows."""
         head = Unit(unit.tasks[:count], host=unit.host, cores=unit.cores)

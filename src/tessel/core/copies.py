@@ -448,6 +448,7 @@ class Copies:
             key=lambda host: (
                 host.low_on_space,
                 (host in pack.copies) == bool(pack.failures),
+                not host.member.cores,  # Those are on a login machine.
                 hash((host.rank, pack.number, pack.failures)),
             ),
             default=None,

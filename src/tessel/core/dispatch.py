@@ -31,10 +31,11 @@ from tessel.core.trials import Trials
 from tessel.core.undeclared.forwarding import Forwarding
 from tessel.core.underway import Underway
 from tessel.core.units import Plan, Planner
+from tessel.core.walltimes import Walltimes
 from tessel.core.writers import Writers
 from tessel.protocol.nodes import Cancel, Cause, Crew, Ran, Reserved, Returned, Run, Split, Turn
 from tessel.protocol.script import Tried, Try
-from tessel.protocol.work import LARGE_BYTES, Define, Outcome, Trial
+from tessel.protocol.work import LARGE_BYTES, Define, Outcome, Size, Trial
 
 #: A worker's death costs its task no retry. But a task that is `FELLED` this often has failed.
 MAX_KILLS = 8
@@ -62,7 +63,7 @@ class Dispatcher:
         self._underway, self._outbox = underway, outbox
         self._graph, self._copies, self._writers = graph, copies, writers
         self._commits, self._lineage, self._forwarding = commits, lineage, forwarding
-        self.estimates = Estimates()
+        self.estimates, self.walltimes = Estimates(), Walltimes(graph)
         self.ready = ReadyQueue(graph, self.estimates, timings)
         self.placement, self.space, self.units = underway.placement, underway.space, underway.units
         self.backlog, self.loans = Backlog(), Loans(graph)
@@ -106,8 +107,11 @@ class Dispatcher:
             self._send_crew(lanes, now, urgent)
         state = graph.tasks.state
         limit = self._crews.load_limit() if graph.ready_count else 0
+        is_timed = self.walltimes.apply
+        fitting = partial(self._fitting_in_time, now) if is_timed else self._fitting
+        likeness = self.walltimes.line_of if is_timed else self._size_of
         while placement.takes(graph.ready_count) and placement.load < limit:
-            if not (task := self.ready.first_with_room(placement.fitting)):
+            if not (task := self.ready.first_with_room(fitting, likeness)):
                 placement.rebalance(now)
                 return
             tight = self.space.tight
@@ -116,7 +120,7 @@ class Dispatcher:
             if tight and not self._pays_its_way(task):
                 # All progress may hang on the oldest task, or on one that is being made again.
                 task = task if self._lineage.revived and not self.units else graph.settled()
-            allowed = placement.fitting(size := graph.sizes[graph.tasks.kind[task]])
+            allowed, size = fitting(task), graph.sizes[graph.tasks.kind[task]]
             if allowed and state[task] == READY and placement.needs_team(size):
                 self._send_to_team(task, list(allowed), now, urgent)
                 continue
@@ -131,6 +135,14 @@ class Dispatcher:
             plan = self._planner.plan(
                 task, placement, single=tight, bundled=allowed_crew and not (tight or size.gpus)
             )
+            if is_timed and len(plan.tasks) > 1:
+                more = plan.seconds - self.estimates.seconds[graph.tasks.kind[task]]
+                test = self.walltimes.test_for(task, now, more)
+                if lasting := dict.fromkeys(filter(test, allowed)):
+                    allowed = lasting
+                else:
+                    graph.end_attempt([other for other in plan.tasks if other != task])
+                    plan = self._planner.describe([task], plan.seconds - more)
             if self._locate(plan):
                 self._crews.count(plan)
                 self._send(plan, self._book(plan, self._choose(plan, allowed), now), urgent)
@@ -155,7 +167,7 @@ class Dispatcher:
         if not request.trial:
             self._outbox.tell(Tried(request.request, b"1" * self.trials.keep_inputs(task)))
             return
-        unit = self.trials.place(request, self._next_number)
+        unit = self.trials.place(request, self._next_number, self.walltimes.test_for(task, now))
         if not (unit and unit.host and self._writers.prepare(unit.host, now)):
             self.trials.waiting = request
             return
@@ -232,6 +244,8 @@ class Dispatcher:
             unit = self._commits.split(unit, outcome.count)
         else:
             unit = Unit([], stage=Stage.SQUASHED)
+        if self.walltimes.apply:
+            self.walltimes.learn(unit.tasks, outcome.seconds)
         self.ready.outlook.learn(unit.tasks, outcome.seconds)
         self.estimates.learn(gather(self._graph.tasks.kind, unit.tasks), outcome, waited=waited)
         if len(message.extents) > 1:
@@ -272,6 +286,8 @@ class Dispatcher:
                 if self._graph.extents[extent] == message.missing:
                     self.doubt(extent)
         elif message.cause is not Cause.CRASHED:
+            if now >= host.ends_at:  # Slurm has signalled the worker before its node.
+                self.walltimes.on_cut_off(unit, now)
             if self._on_killed(host, unit, message, now):
                 self._commits.crashed(unit, f"{message.detail} {MAX_KILLS} times{message.remains}")
                 return
@@ -296,6 +312,15 @@ class Dispatcher:
         self.trials.abandon(host)
         for unit in [unit for unit in self.units.values() if host in (unit.host, *unit.team)]:
             self._commits.lose(unit)
+
+    def _size_of(self, task: int) -> Size:
+        return self._graph.sizes[self._graph.tasks.kind[task]]
+
+    def _fitting(self, task: int) -> dict[Host, None]:
+        return self.placement.fitting(self._graph.sizes[self._graph.tasks.kind[task]])
+
+    def _fitting_in_time(self, now: float, task: int) -> dict[Host, None]:
+        return self.placement.fitting(self._size_of(task), self.walltimes.test_for(task, now))
 
     def _on_killed(self, host: Host, unit: Unit, message: Returned, now: float) -> bool:
         """Return whether the unit's one task is to blame, and has failed."""
@@ -437,6 +462,10 @@ class Dispatcher:
         unit.sent_at, unit.fetched = now, plan.fetched
         unit.seconds, unit.expected_bytes = plan.seconds, plan.output_bytes
         self._underway.add(unit)
+        if self.walltimes.apply:
+            for each in team or [host]:
+                each.used_at = now
+                unit.was_queued |= each.load > each.member.cores
         self._commits.sent(unit, plan.read)
         self.homes.on_sent(unit, now)
         return unit

@@ -1,5 +1,6 @@
 """What a master knows of each node that it is connected to."""
 
+import math
 from dataclasses import dataclass, field
 
 import xxhash
@@ -38,6 +39,11 @@ class Host:
     strikes: int = 0
     benched_until: float = 0.0
     recall_after: float = 0.0
+    # These are for nodes in allocations that come and go. See `core/demand.py`.
+    is_leased: bool = False  #: Its allocation takes work.
+    ends_at: float = math.inf  #: By then its tasks should have ended,
+    new_until: float = -math.inf  #: but until then no other node would have more time.
+    used_at: float = -math.inf  #: When it last got a unit.
 
     def __post_init__(self) -> None:
         #: Its place on the ring that all jobs choose partners from.
@@ -47,6 +53,9 @@ class Host:
     def open_cores(self) -> int:
         """Those that the job has, or could have soon. A slow node's are not counted on."""
         return 0 if self.slow else self.share - self.blocked
+
+    def has_time(self, seconds: float, now: float) -> bool:
+        return now + seconds <= self.ends_at or now < min(self.new_until, self.ends_at)
 
     def bench(self, now: float) -> None:
         """Give the node no work for a while: longer each time, until it stores something."""

@@ -14,6 +14,7 @@ from tessel.core.blobs import Blobs
 from tessel.core.commits import Commits
 from tessel.core.copies import Copies
 from tessel.core.deliveries import Deliveries
+from tessel.core.demand import Demand
 from tessel.core.dispatch import Dispatcher
 from tessel.core.extents import Extents
 from tessel.core.graph import Graph
@@ -43,6 +44,7 @@ from tessel.protocol.files import Late, LateWrite
 from tessel.protocol.framing import Address
 from tessel.protocol.heads import JobRecord
 from tessel.protocol.offers import Lapsed
+from tessel.protocol.supply import Review, Wants
 from tessel.protocol.work import Define
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
@@ -126,6 +128,9 @@ class Master:
         earlier = self.notes.get(processors.NAME) if has_results and not may_mix else None
         kinds = processors.Processors(processor, earlier, self.ledger, outbox)
         self.roster = Roster(job, self.graph, self.copies, self.dispatcher, kinds, outbox, now)
+        self.demand = Demand(
+            self.graph, self.copies.hosts, self.dispatcher, self.commits, self.roster, outbox
+        )
         self._laggards = Laggards(self.graph, self.dispatcher, self.roster, self.writers)
         self._reach = Reach(self.copies.hosts, outbox)
         self.deliveries = Deliveries(
@@ -223,6 +228,9 @@ class Master:
         host.alive = False
         for word in host.last_words.values():
             self.outbox.tell(word)
+        for unit in self.dispatcher.units.values() if self.now >= host.ends_at else ():
+            if host in (unit.host, *unit.team):
+                self.dispatcher.walltimes.on_cut_off(unit, self.now)
         self.dispatcher.abandon(host)
         self.dispatcher.backlog.leave(host)
         self.adoptions.on_lost(host)
@@ -295,6 +303,10 @@ class Master:
             case nodes.Unfit(reason):
                 self.roster.on_unfit(host, reason, self.now)
         self.commits.review_packs()
+
+    def on_review(self, review: Review) -> Wants:
+        is_dispatching = not self._retiring.stops_dispatch
+        return self.demand.review(review, self.now, is_dispatching=is_dispatching)
 
     def on_no_room(self, detail: str) -> None:
         """A node has turned the job away. That matters only if it cannot do without the node."""

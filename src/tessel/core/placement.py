@@ -101,12 +101,14 @@ class Placement:
         """In cores: half of a host's usual share."""
         return self.cores // 2 // len(self.usable)
 
-    def fitting(self, size: Size) -> dict[Host, None]:
+    def fitting(self, size: Size, test: Callable[[Host], bool] | None = None) -> dict[Host, None]:
         """Return the hosts that could take a task now. If it `needs_team`, they are the team."""
         large, roomy = self._holding(size)
         if not large:
-            free = (host for host in self.usable if not host.is_in_team)
+            free = (host for host in filter(test, self.usable) if not host.is_in_team)
             return dict.fromkeys(teams.among(size, sorted(free, key=_readiness)))
+        if test:
+            roomy = dict.fromkeys(filter(test, roomy))
         if size.gpus:
             return {h: None for h in roomy if h.busy_gpus + size.gpus <= len(h.member.gpus)}
         return roomy

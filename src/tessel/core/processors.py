@@ -24,7 +24,7 @@ class Processors:
 
     def choose(self, members: Iterable[Member]) -> None:
         """Take the script's kind, unless another has over twice as many cores."""
-        if self.kind is None:
+        if self.kind is None and (members := [member for member in members if member.cores]):
             cores = Counter[str]()
             for member in members:
                 cores[member.processor] += 0 if member.draining else member.cores
@@ -48,7 +48,7 @@ class Processors:
         if self.kind is None:
             return
         refused: dict[str, list[str]] = {}
-        for host in hosts:
+        for host in (host for host in hosts if host.member.cores):
             name, kind = host.member.name, host.member.processor
             if kind != self.kind:
                 host.unfit = self._refusal([name], kind)
@@ -67,8 +67,9 @@ class Processors:
             self._outbox.notify(self._refusal(names, kind))
 
     def describe_lack(self, hosts: Collection[Host]) -> str:
-        """Return "" if one of these has the job's kind."""
-        if any(host.member.processor == self.kind for host in hosts):
+        """Return "" if one of these has the job's kind, or if none has cores."""
+        hosts = [host for host in hosts if host.member.cores]
+        if not hosts or any(host.member.processor == self.kind for host in hosts):
             return ""
         other = next(iter(hosts)).member
         return (

@@ -13,14 +13,13 @@ takes that version's place in it, so consumers keep up with producers. Ahead of 
 
 import heapq
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 
 from tessel.core.estimates import Estimates
 from tessel.core.graph import Graph
 from tessel.core.outlook import Outlook
 from tessel.core.tables import READY
 from tessel.core.timings import Timings
-from tessel.protocol.work import Size
 
 _WORTH_FREEING_BYTES = 64 * 1024
 _URGENT_FREEING_BYTES = 2**20
@@ -43,7 +42,7 @@ class ReadyQueue:
         self._graph, self._estimates, self._timings = graph, estimates, timings
         self._heap: list[int] = []  # Priority and task in one number. Stale entries are skipped.
         self._cursor = 1
-        self._passed: dict[Size, list[int]] = {}
+        self._passed: dict[Hashable, list[int]] = {}
         self._chains: dict[int, int] = {}  # Ready tasks with successors, and their priorities.
         self._freeing: dict[int, int] = {}  # The same, for the fourth group above.
         self._critical_seconds = float("inf")
@@ -83,17 +82,19 @@ class ReadyQueue:
             return heap[0] & _TASK_MASK
         return task if task > 0 else 0
 
-    def first_with_room(self, has_room: Callable[[Size], object]) -> int:
+    def first_with_room(
+        self, has_room: Callable[[int], object], likeness: Callable[[int], Hashable]
+    ) -> int:
         """Return the best ready task that some node could take now, or 0.
 
-        Those ahead of it are passed over, and keep their order in a heap for each size.
+        Those ahead of it are passed over, and keep their order in a heap for each `likeness`.
         """
-        graph, state = self._graph, self._graph.tasks.state
-        while (task := self.first()) and not has_room(size := graph.sizes[graph.tasks.kind[task]]):
+        state = self._graph.tasks.state
+        while (task := self.first()) and not has_room(task):
             if sum(map(len, self._passed.values())) >= _MOST_PASSED:
                 task = 0
                 break
-            heapq.heappush(self._passed.setdefault(size, []), entry := self._entry(task))
+            heapq.heappush(self._passed.setdefault(likeness(task), []), entry := self._entry(task))
             if self._heap and self._heap[0] == entry:
                 heapq.heappop(self._heap)
             else:
@@ -101,12 +102,12 @@ class ReadyQueue:
         if not self._passed:
             return task
         entries = [self._entry(task)] if task else []
-        for size, heap in list(self._passed.items()):
+        for alike, heap in list(self._passed.items()):
             while heap and state[heap[0] & _TASK_MASK] != READY:
                 heapq.heappop(heap)
             if not heap:
-                del self._passed[size]
-            elif has_room(size):
+                del self._passed[alike]
+            elif has_room(heap[0] & _TASK_MASK):
                 entries.append(heap[0])
         return min(entries, default=0) & _TASK_MASK
 

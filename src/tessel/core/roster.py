@@ -43,7 +43,7 @@ class Roster:
         self._listed: list[Member] = []
         self.healthy: dict[Host, None] = {}
         self._claims = Claims(graph, dispatcher, self.healthy, outbox, job.id)
-        self._shortfalls = Shortfalls(graph, outbox)
+        self.shortfalls = Shortfalls(graph, outbox)
         self._began = self._last_usable = now
         self.has_enough = False  #: Nodes, for work to go on.
         self._gathered = self._surveyed = self._all_low = False
@@ -52,7 +52,7 @@ class Roster:
     def on_members(self, members: list[Member], now: float) -> None:
         self._members = {member.name for member in members}
         self._listed = members
-        self._shortfalls.meet(members)
+        self.shortfalls.meet(members)
         for member in members:
             host = self._hosts.get(member.name)
             if host and host.member.address == member.address:
@@ -96,15 +96,16 @@ class Roster:
                 " or start the job afresh, with --fresh."
             )
         self._copies.join(host, attached.packs)
-        self._shortfalls.meet([host.member])
+        self.shortfalls.meet([host.member])
         if self.has_enough:
+            self._processors.choose([host.member])  # All until now may only have stored.
             self._processors.sort_out([host])
         self._claims.join(host)
         if not self._review(now):
             self.refresh(host, now)
 
     def leave(self, host: Host, now: float) -> None:
-        if not host.member.draining:
+        if self._is_for_work(host):
             self.lost.append(host.member.name)
         self._dispatcher.space.leave(host)
         self.refresh(host, now)
@@ -126,7 +127,8 @@ class Roster:
     def on_unfit(self, host: Host, reason: str, now: float) -> None:
         if not host.unfit:
             host.unfit = f"node {host.member.name} cannot run this job's tasks: {reason}"
-            if self.all_connected and all(other.unfit for other in self._hosts.values()):
+            others = (other for other in self._hosts.values() if other.member.cores)
+            if self.all_connected and all(other.unfit for other in others):
                 raise Halt(host.unfit)
             self._outbox.notify(host.unfit)
         self._review(now)
@@ -141,7 +143,8 @@ class Roster:
             self.has_enough
             and host.alive
             and not host.suspect
-            and not (host.unfit or host.member.draining or now < host.benched_until)
+            and self._is_for_work(host)
+            and not (host.unfit or now < host.benched_until)
             and (self._all_low or not host.low_on_space)
         )
         if healthy:
@@ -161,7 +164,7 @@ class Roster:
         self.cover_kinds()
         hosts = self._hosts.values()
         if self.has_enough and self._listed and now - self._began > _MUSTER_SECONDS:
-            self._shortfalls.check(hosts, now)
+            self.shortfalls.check(hosts, now)
             self._dispatcher.trials.check_gpus(hosts)
         lack = self._processors.describe_lack(hosts) if self.has_enough and waiting else ""
         if lack and self.surveyed(now) and not self._processors.was_met:
@@ -175,6 +178,11 @@ class Roster:
             self._last_usable = float("inf")
             reason = lack or f"outputs need two, and {staying} can be reached"
             self._outbox.notify(f"waiting for nodes: {reason}")
+
+    def _is_for_work(self, host: Host) -> bool:
+        if self._dispatcher.walltimes.apply and not host.is_leased:
+            return False
+        return host.member.cores > 0 and not host.member.draining
 
     def _review(self, now: float) -> bool:
         """Work out what depends on all hosts. Return whether each had to be looked at again."""
@@ -197,7 +205,8 @@ class Roster:
         if enough and not self.has_enough:
             self._processors.choose(self._listed or (host.member for host in staying))
             self._processors.sort_out(hosts.values())
-        all_low = all(host.low_on_space or host.unfit or host.suspect for host in staying)
+        working = (host for host in staying if host.member.cores)
+        all_low = all(host.low_on_space or host.unfit or host.suspect for host in working)
         if (enough, all_low) == (self.has_enough, self._all_low):
             return False
         self.has_enough, self._all_low = enough, all_low

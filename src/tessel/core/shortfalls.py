@@ -22,15 +22,23 @@ _NOTICE_SECONDS = 10.0
 class Shortfalls:
     def __init__(self, graph: Graph, outbox: Outbox) -> None:
         self._graph, self._outbox = graph, outbox
+        self.max_nodes = 0  #: If not 0, up to this many come as needed, like the known ones.
+        self._shapes: set[Size] = set()
         self._known: dict[str, Member] = {}
         self._lacking: dict[Size, float] = {}  # Since when.
 
     def meet(self, members: Iterable[Member]) -> None:
-        self._known.update((member.name, member) for member in members)
+        for member in members:
+            if member.cores:
+                self._known[member.name] = member
+                self._shapes.add(member.size)
 
     def check(self, hosts: Collection[Host], now: float) -> None:
         graph, before, self._lacking = self._graph, self._lacking, {}
         for size in graph.unfinished_sizes():
+            if self.max_nodes:
+                self._check_can_come(size)
+                continue
             if teams.among(size, (h for h in hosts if not (h.unfit or h.member.draining))):
                 continue
             unfit = {host.member.name for host in hosts if host.unfit}
@@ -49,6 +57,22 @@ class Shortfalls:
                     f"waiting for nodes: {self._first(size)} asks for {_describe(size, size)}, and"
                     " those that have as much are out of reach"
                 )
+
+    def _check_can_come(self, size: Size) -> None:
+        if size.nodes > self.max_nodes:
+            fix = f"--max-nodes is {self.max_nodes}. Raise that"
+        elif self._shapes and not any(shape.holds(size) for shape in self._shapes):
+            largest = _describe(max(self._shapes), size._replace(nodes=0))
+            fix = (
+                f"the nodes that Slurm grants have {largest}. Ask for more in --slurm, with -c,"
+                " --mem, --gres or -p"
+            )
+        else:
+            return
+        raise Halt(
+            f"{self._first(size)} asks for {_describe(size, size)}, but {fix}, then run the script"
+            " again to resume."
+        )
 
     def _first(self, size: Size) -> str:
         graph, tasks = self._graph, self._graph.tasks

@@ -4,7 +4,7 @@ They are no attempts, so the call's outputs and their readers stand. See `script
 """
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from tessel.core import teams
 from tessel.core.attempts import Unit
@@ -57,11 +57,12 @@ class Trials:
         extent, blobs = self._graph.versions.extent, self._graph.blobs
         return all(extent[e] if e > 0 else blobs.exists(e) for e in self._graph.inputs(task))
 
-    def place(self, request: Try, number: int) -> Unit | None:
+    def place(self, request: Try, number: int, test: Callable[[Host], bool] | None) -> Unit | None:
         placement, kind = self._underway.placement, self._graph.kinds[self.kind_for(request)]
         least, tasks = Size(gpus=kind.size.gpus), [self._graph.versions.producer[request.ticket]]
+        usable = dict.fromkeys(filter(test, placement.usable))
         hosts = [host for host in placement.usable if host.member.size.holds(kind.size)]
-        free = placement.fitting(least) if least.gpus else placement.usable
+        free = placement.fitting(least, test) if least.gpus else usable
         if free and placement.needs_team(least):
             team = [*free]
             return Unit(tasks, number, team[-1], team[-1].member.cores, team=team)
@@ -98,7 +99,7 @@ class Trials:
 
     def check_gpus(self, hosts: Collection[Host]) -> None:
         """A job whose calls need no more GPUs must not wait for some that may never come back."""
-        fit = [host for host in hosts if not (host.unfit or host.member.draining)]
+        fit = [h for h in hosts if h.member.cores and not (h.unfit or h.member.draining)]
         if not self.waiting or not fit or teams.among(size := self.awaited, fit):
             return
         if all(each.gpus < size.gpus for each in self._graph.unfinished_sizes()):

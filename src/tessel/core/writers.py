@@ -202,7 +202,8 @@ class Writers:
                 continue
             shunned = max(now, self._shunned.get((name, other.member.name), 0.0))
             near = other.member.machine == machine
-            drawbacks = other.suspect, shunned, near, other.low_on_space, other.slow
+            is_slow = other.slow or not other.member.cores  # Those are on a login machine.
+            drawbacks = other.suspect, shunned, near, other.low_on_space, is_slow
             if drawbacks == ideal:
                 return other
             if fewest is None or drawbacks < fewest:

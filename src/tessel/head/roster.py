@@ -123,7 +123,7 @@ class Roster:
 
     def working_cores(self) -> dict[str, int]:
         members = (node.presence.member for node in self._live.values())
-        return {member.name: member.cores for member in members if not member.draining}
+        return {one.name: one.cores for one in members if one.cores and not one.draining}
 
     def stored_jobs(self) -> set[str]:
         """Return the jobs that have data on any live node."""

@@ -14,9 +14,10 @@ import msgspec
 import xxhash
 
 from tessel.intercept import observer
+from tessel.launch.demand.queue import address_for_nodes
 from tessel.launch.processes import lock, members_command
 from tessel.launch.resources import usable_cores
-from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings
+from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings, Supply
 from tessel.protocol import kept
 from tessel.protocol.job_names import Folder, Known, title_of
 from tessel.protocol.sizes import parse_size
@@ -34,9 +35,11 @@ class Busy(ClusterError):
 
 
 class Embedded:
-    def __init__(self, job: str, folder: Folder | None = None, title: str = "") -> None:
+    def __init__(
+        self, job: str, folder: Folder | None = None, title: str = "", supply: Supply | None = None
+    ) -> None:
         """Start the members without waiting for them. They end when this process does."""
-        settings = Settings(heads=[HeadPlan(HEAD)], nodes=_plan_nodes())
+        settings = _plan(supply)
         label = re.sub(r"[^\w.-]+", "-", title_of(job), flags=re.ASCII)[-40:].strip("-.") or "job"
         self.name = job
         self.path = home() / "jobs" / f"{label}-{xxhash.xxh3_128_hexdigest(os.fsencode(job))}"
@@ -52,6 +55,7 @@ class Embedded:
         self.is_new = not cluster.exists()
         if not self.is_new:
             cluster.settings()  # Refuses another format.
+            cluster.certify(settings)
         cluster.save(settings)
         cluster.withdraw_address(HEAD)
         self._start = functools.partial(
@@ -223,6 +227,14 @@ def _remove(path: Path) -> None:
     discard_folder(rubbish)
     path.rename(rubbish)
     discard_folder(rubbish)
+
+
+def _plan(supply: Supply | None) -> Settings:
+    if supply is None:
+        return Settings(heads=[HeadPlan(HEAD)], nodes=_plan_nodes())
+    host = address_for_nodes()
+    nodes = [NodePlan(f"node{i}", host) for i in range(2)]
+    return Settings(tls=True, heads=[HeadPlan(HEAD, host)], nodes=nodes, supply=supply)
 
 
 def _plan_nodes() -> list[NodePlan]:

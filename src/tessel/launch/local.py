@@ -23,7 +23,8 @@ log = logging.getLogger(__name__)
 
 def make_local_folder(settings: Settings, plan: NodePlan) -> Path | None:
     """Return a new, private folder, in place of any that the node left when it was killed."""
-    root = plan.local or (_temporary_disk() if settings.launcher == "slurm" else "none")
+    is_under_slurm = settings.launcher == "slurm" or settings.supply is not None
+    root = plan.local or (_temporary_disk() if is_under_slurm else "none")
     if root == "none":
         return None
     prefix = f"tessel-{settings.id}-{plan.name}+"

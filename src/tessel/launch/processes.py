@@ -64,8 +64,13 @@ def claim(cluster: Cluster, name: str, role: str, data_dir: Path) -> None:
 
 
 def is_running(cluster: Cluster, name: str) -> bool:
+    return is_locked(_run_file(cluster, name))
+
+
+def is_locked(path: Path) -> bool:
+    """Return whether another process has a file's `lock`."""
     try:
-        with _run_file(cluster, name).open("rb") as file:
+        with path.open("rb") as file:
             os.lockf(file.fileno(), os.F_TEST, 0)
     except (BlockingIOError, PermissionError):
         return True
@@ -113,7 +118,7 @@ def stop(cluster: Cluster, names: Collection[str] | None = None) -> None:
 def check_stopped(cluster: Cluster, names: Collection[str] | None = None) -> None:
     """Raise if these members, or any, run on a machine that shares the directory."""
     found = _processes(cluster)
-    if left := _await_end(cluster, sorted(found if names is None else found.keys() & names)):
+    if left := await_end(cluster, sorted(found if names is None else found.keys() & names)):
         places = [f"{name} (process {found[name].pid} on {found[name].machine})" for name in left]
         raise ClusterError(
             f"could not stop {some_of(places)}; run `tessel down` there, as the same account and"
@@ -137,7 +142,7 @@ def _signal_and_wait(cluster: Cluster, names: list[str], number: int) -> None:
                 os.kill(pid, number)
                 signalled.append(name)
                 os.kill(pid, signal.SIGCONT)
-    _await_end(cluster, signalled)
+    await_end(cluster, signalled)
 
 
 def _holder(path: Path) -> int | None:
@@ -158,7 +163,7 @@ def _holder(path: Path) -> int | None:
     return None
 
 
-def _await_end(cluster: Cluster, names: list[str]) -> list[str]:
+def await_end(cluster: Cluster, names: list[str]) -> list[str]:
     """Return those that still run."""
     deadline = time.monotonic() + _STOP_SECONDS
     while (names := [n for n in names if is_running(cluster, n)]) and time.monotonic() < deadline:

@@ -75,7 +75,7 @@ class SlurmLauncher(Launcher):
             steps = [
                 subprocess.Popen(
                     self._step("step", group, names),
-                    env=_environment(group),
+                    env=step_environment(group),
                     cwd=self.cluster.path,
                     stdin=subprocess.DEVNULL,
                     stdout=log,
@@ -135,21 +135,25 @@ class SlurmLauncher(Launcher):
             "srun",
             f"--jobid={self.cluster.settings().allocation}",
             *([f"--het-group={group}"] if group else ()),
-            "--job-name=tessel",
             f"--nodelist={','.join(sorted(machines))}",
-            f"--nodes={len(machines)}",
-            f"--ntasks={len(machines)}",
-            "--ntasks-per-node=1",
-            # All that the allocation has on each machine, without keeping other steps out.
-            *("--whole", "--overlap", "--cpu-bind=none"),
+            *step_options(len(machines)),
             # The loss of one machine or task must not end the rest.
             *("--no-kill", "--kill-on-bad-exit=0", "--wait=0"),
-            *("--export=ALL", "--mpi=none"),
             *processes.members_command(self.cluster, action),
         ]
 
 
-def _environment(group: str) -> dict[str, str]:
+def step_options(machines: int) -> list[str]:
+    """Return srun's options for one task on each machine."""
+    return [
+        *("--job-name=tessel", "--export=ALL", "--mpi=none"),
+        *(f"--nodes={machines}", f"--ntasks={machines}", "--ntasks-per-node=1"),
+        # All that the allocation has on each machine, without keeping other steps out.
+        *("--whole", "--overlap", "--cpu-bind=none"),
+    ]
+
+
+def step_environment(group: str = "") -> dict[str, str]:
     """Return ours, without what would narrow a step, or filter the jobs that squeue lists.
 
     For a component of a heterogeneous job, it describes that as a job by itself.
@@ -166,7 +170,11 @@ def _environment(group: str) -> dict[str, str]:
 
 def _run(*command: str, group: str = "") -> str:
     result = subprocess.run(
-        command, env=_environment(group), stdin=subprocess.DEVNULL, capture_output=True, text=True
+        command,
+        env=step_environment(group),
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
     )
     if result.returncode:
         raise ClusterError(f"{command[0]} failed: {result.stderr.strip()}")

@@ -43,6 +43,7 @@ from tessel.protocol.framing import Message, ProtocolError
 from tessel.protocol.heads import Member
 from tessel.protocol.insight import Observe
 from tessel.protocol.peeks import Find, Layers
+from tessel.protocol.supply import Review, Wants
 from tessel.protocol.variables import ignored_variables
 from tessel.protocol.work import Define
 from tessel.store.disk import Disk
@@ -180,7 +181,7 @@ class MasterProcess:
         peers = Peers(credentials, on_answer=self._request_advance)
         transfers = Transfers(job.id, shelf, peers)
 
-        def serve(connection: Connection, request: nodes.Read | nodes.Echo | Find) -> None:
+        def serve(connection: Connection, request: nodes.Read | nodes.Echo | Find | Review) -> None:
             def answer(data: bytes | None) -> None:
                 connection.send(nodes.Reply(request.request, data))
 
@@ -189,6 +190,8 @@ class MasterProcess:
                 self.to_script(request)
             elif isinstance(request, nodes.Echo):
                 answer(b"here")
+            elif isinstance(request, Review):
+                answer(self._review(request))
             elif self._master and request.extent.pack == nodes.lent_pack(job.epoch):
                 stretch = self._loans.stretch_for(request)
                 answer(peers.offer(stretch) if stretch else None)
@@ -201,7 +204,7 @@ class MasterProcess:
         host = await self._heads.local_host()
         if is_loopback(host):  # A head's name may mean that on its own machine alone.
             host = own_address([head.host for head in cluster.settings().heads if head.host])
-        expected = nodes.Read | nodes.Echo | Find
+        expected = nodes.Read | nodes.Echo | Find | Review
         _, port = await listen((host, 0), credentials, expected, opened, peers.give)
         spool = Spool((host, port), shelf, transfers)
         ignored = ignored_variables(start.setup.environment, ())
@@ -209,6 +212,8 @@ class MasterProcess:
         # On a thread, so that a long ledger doesn't make us seem dead to the heads.
         given = start.window, spool, time.monotonic(), start.keep, start.job.old_results
         master = await asyncio.to_thread(Master, job, _consume(entries), *given, *kinds)
+        if supply := cluster.settings().supply:
+            master.demand.begin(supply.max_nodes)
         master.graph.root = checksum(start.job.folder.path)
         environment = start.setup.environment | start.job.software
         verdict = variables.compare(environment, job.id, master.notes)
@@ -256,6 +261,12 @@ class MasterProcess:
                 master.resume.evict()
                 baseline = process.memory_info().shared
             await asyncio.sleep(_TICK_SECONDS)
+
+    def _review(self, review: Review) -> bytes | None:
+        leases = [lease.id for lease in review.leases]
+        answers = [Wants({}, leases, leases)] if self._stopped else []  # The script may live on.
+        self._event(lambda master: answers.append(master.on_review(review)))
+        return msgspec.msgpack.encode(answers[0]) if answers else None
 
     def _tend_files(self, master: Master) -> None:
         self._staging.tick(master.now)

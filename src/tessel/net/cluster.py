@@ -77,6 +77,14 @@ class SiteEtcd(msgspec.Struct, frozen=True):
     login: str | None = None  #: A file that holds `USER:PASSWORD`.
 
 
+class Supply(msgspec.Struct, frozen=True):
+    """How to ask Slurm for nodes. See `tessel.launch.demand`."""
+
+    options: list[str]  #: For sbatch.
+    max_nodes: int
+    nodes_each: int = 1  #: In one allocation, unless a call needs more.
+
+
 class Credential(msgspec.Struct, frozen=True):
     admission: Admission
     key: str
@@ -107,6 +115,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     directory: str | None = None  #: Where ssh put this one on other machines, however it is named.
     owner: int | None = None  #: The account that made it. Unknown before 0.4.0.
     credential: Credential | None = None
+    supply: Supply | None = None  #: Only an embedded cluster has one.
 
     @property
     def members(self) -> dict[str, HeadPlan | NodePlan]:
@@ -178,12 +187,16 @@ class Cluster:
             if not any(self.path.iterdir()):
                 self.path.chmod(0o700)  # All that we put in it is private in any case.
             write_durably(self.path / "key", os.urandom(32).hex().encode())
-            if settings.tls or settings.runs_etcd:
-                from tessel.net.certificates import make_certificates
-
-                hosts = [LOOPBACK, *(head.host for head in settings.heads if head.host)]
-                make_certificates(self.tls_folder, hosts)
+            self.certify(settings)
         write_durably(self._settings_file, msgspec.json.format(msgspec.json.encode(settings)))
+
+    def certify(self, settings: Settings) -> None:
+        """Make new certificates, if the settings call for any."""
+        if settings.tls or settings.runs_etcd:
+            from tessel.net.certificates import make_certificates
+
+            hosts = [LOOPBACK, *(head.host for head in settings.heads if head.host)]
+            make_certificates(self.tls_folder, hosts)
 
     def settings(self) -> Settings:
         try:

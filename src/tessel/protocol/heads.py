@@ -30,7 +30,7 @@ class Member(_Fixed, frozen=True):
     name: str
     machine: str
     address: Address
-    cores: int
+    cores: int  #: With none, it only stores. See `tessel.launch.demand`.
     memory: int
     draining: bool = False  #: It is about to leave: move its data, and give it no more work.
     processor: str = ""  #: See `tessel.system.processor`.

@@ -80,6 +80,10 @@ class Cause(Enum):
         "Make room or add nodes. Use tessel.scratch for files that need not be kept, and let go of"
         " results that the script no longer needs.",
     )
+    QUEUE = (
+        "the job has no nodes from Slurm",
+        "It asks for them as calls are ready. `squeue --me --start` says when they should come.",
+    )
     NODES = (
         "nodes are out of reach, draining, or unable to run this job's tasks",
         "See `tessel status`. `tessel up` starts nodes that are down; a job needs two.",

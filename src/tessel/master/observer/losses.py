@@ -68,6 +68,8 @@ class Losses:
         cause = Cause.DISKS if any(host.low_on_space for host in unusable) else Cause.NODES
         if now - self._began < _FIRST_SECONDS:
             cause = Cause.START
+        if self._master.dispatcher.walltimes.apply and not any(host.is_leased for host in hosts):
+            cause = Cause.QUEUE
         self._unusable = cause, sum(host.member.cores for host in unusable)
         seconds, self._reviewed_at = now - self._reviewed_at, now
         calls, self._submitted = self._graph.count - self._submitted, self._graph.count

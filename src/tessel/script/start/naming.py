@@ -9,6 +9,7 @@ from pathlib import Path
 
 from tessel.client.options import RunOptions
 from tessel.launch import embedded
+from tessel.net.cluster import Supply
 from tessel.protocol import job_names
 from tessel.protocol.job_names import Folder, Wanted
 from tessel.protocol.wording import as_text
@@ -31,7 +32,7 @@ def wanted_by(options: RunOptions) -> Wanted:
     )
 
 
-def start_embedded(wanted: Wanted) -> embedded.Embedded:
+def start_embedded(wanted: Wanted, supply: Supply | None = None) -> embedded.Embedded:
     """Each embedded job has a cluster to itself, so it is chosen before any head runs."""
     jobs = [
         job._replace(folder=_folder_in_records(path, wanted.folder))
@@ -42,7 +43,7 @@ def start_embedded(wanted: Wanted) -> embedded.Embedded:
     while True:
         name = job_names.choose(wanted, jobs, _notify)
         try:
-            return embedded.Embedded(name, wanted.folder, wanted.title)
+            return embedded.Embedded(name, wanted.folder, wanted.title, supply)
         except embedded.Busy:
             if not any(job.kept and job.name == name for job in jobs):
                 raise

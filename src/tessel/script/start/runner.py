@@ -39,6 +39,7 @@ def run(options: RunOptions, on_start: Callable[[], None] = lambda: None) -> NoR
     main.__loader__ = importlib.machinery.SourceFileLoader("__main__", file)
     sys.modules["__main__"] = main
     start(options)
+    startup.say_begun()
     on_start()
 
     def execute() -> None:

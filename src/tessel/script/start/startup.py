@@ -3,6 +3,7 @@
 import os
 import sys
 import time
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from tessel.client.options import RunOptions
@@ -10,6 +11,9 @@ from tessel.script.start import second_go
 
 if TYPE_CHECKING:
     from tessel.script.session import Session
+
+DETACHED = "TESSEL_DETACHED"  #: Names a pipe, on which `--detach` waits until the job has begun.
+_waiting: list[int] = []
 
 
 def fix_hash_seed() -> None:
@@ -23,7 +27,16 @@ def fix_hash_seed() -> None:
             [sys.executable, *sys.orig_argv[1:]],
             {**os.environ, "PYTHONHASHSEED": "0"},
         )
+    _waiting.extend(map(int, os.environ.pop(DETACHED, "").split()))
     second_go.allow()
+
+
+def say_begun() -> None:
+    """Let the command that has detached this run return."""
+    while _waiting:
+        with suppress(BrokenPipeError):  # The login has ended already.
+            os.write(_waiting[-1], b"!")
+        os.close(_waiting.pop())
 
 
 def start_session(options: RunOptions) -> "Session":
@@ -44,7 +57,7 @@ def start_session(options: RunOptions) -> "Session":
     embedded = None
     if options.cluster is None:
         with observer.paused():  # A notebook is observed already.
-            embedded = naming.start_embedded(job)
+            embedded = naming.start_embedded(job, options.supply)
     else:
         from tessel.net.cluster import Cluster
 
