@@ -37,3 +37,11 @@ That costs two `lstat`s for each changed file, at most one `utime`, and those ti
 
 A second script showed that a write to a file that was already open took no turn at all, for either time. Nor did a `chmod` or a rename. They do now.
 See [the limits](limits/times-of-outputs.md) for the rest.
+
+**A server's clock.** Under load, a file that the script touched sorted before earlier calls' outputs in 20 of 154 runs. The first guess, a stalled local clock, was wrong.
+A trace showed that the estimate of the server's clock, which moves every 4 ms, had passed that clock, which moved every 20 ms. One branch allowed nothing for that,
+so it took the new file for one from before the write, and left it the disk's time. Now every branch allows 50 ms, and a change time that has moved always counts.
+That costs one `lstat` for each write to such a disk.
+
+Three more ways to the same answer went with it. `touch` of an existing file counted as a change of status only. The publishing thread could tick off a write that was
+yet to come. And a program could start before the server's clock had passed the times given out. It now waits up to 50 ms longer there, if a file has just been written.

@@ -2,9 +2,12 @@
 
 import subprocess
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from tessel.paths import dates, true_times
+from tessel.system import clocks
 from tests.support.scripts import EMBEDDED, write_files
 
 SECOND = 10**9
@@ -131,3 +134,82 @@ def test_copies_and_undeclared_files_of_one_tick_are_in_order(run):
         print(order("DCBA"), task(order)("dcba"))
     """)
     assert printed == "ABCD abcd\n"
+
+
+def test_a_file_that_is_touched_again_is_newer_than_earlier_outputs(run):
+    printed = run("""
+        import os
+        from pathlib import Path
+        from tessel import WriteFile, barrier, task
+
+        @task
+        def save(path: WriteFile):
+            Path(path).touch()
+
+        for output, own in "ab", "cd", "ef", "gh":
+            Path(own).touch()
+            save(output)
+            Path(own).touch()
+        barrier()
+        print("".join(sorted("hgfedcba", key=os.path.getmtime)))
+    """)
+    assert printed == "abcdefgh\n"
+
+
+@pytest.mark.parametrize(
+    ("old_ms", "delay_ms", "is_publishing"),
+    [(None, 4, False), (None, 80, False), (0, 4, False), (-20, 0, True)],
+    ids=["new", "long tick", "same tick", "looked at too soon"],
+)
+def test_a_write_follows_earlier_calls_though_the_servers_clock_stands(
+    old_ms, delay_ms, is_publishing, monkeypatch
+):
+    server, local, shown = 110 * SECOND, 100 * SECOND, {}
+
+    def dated(ms):
+        when = server + ms * 10**6
+        return SimpleNamespace(st_dev=1, st_mtime_ns=when, st_ctime_ns=when)
+
+    def lstat(path):
+        if path not in disk:
+            raise FileNotFoundError(path)
+        return disk[path]
+
+    def give(status, when, *, is_change):
+        shown[status.st_mtime_ns, is_change] = when
+
+    disk = {"/job": dated(0)} | ({} if old_ms is None else {"/job/own": dated(old_ms)})
+    monkeypatch.setattr(dates, "lstat", lstat)
+    monkeypatch.setattr(true_times, "give", give)
+    monkeypatch.setattr(clocks, "read", lambda _: clocks.Reading(server, 1, False))
+    monkeypatch.setattr(clocks, "local", lambda: clocks.Reading(local, 1, True))
+    times = dates.Dates(lambda: 3)
+    times.saw_write("/job/own", is_of_status=True)  # `Path.touch` tries `utime`, and then `open`.
+    local += delay_ms * 10**6
+    times.saw_write("/job/own")
+    if is_publishing:
+        with monkeypatch.context() as patch:
+            patch.setattr(dates, "is_own_thread", lambda: True, raising=False)
+            times.date_own_files()
+    disk["/job/own"] = dated(0)
+    times.reach({"/job/output": 2}, 1)
+    assert shown.get((server, False), server) > times.of("/job/output", 2)[-1]
+
+
+def test_a_program_waits_until_the_servers_clock_has_moved(monkeypatch, tmp_path):
+    slept, tick = [], 20 * 10**6
+
+    def local():
+        return clocks.Reading(100 * SECOND + round(sum(slept) * SECOND), 1, True)
+
+    def server(_=None):
+        return clocks.Reading((local().now_ns + 10 * SECOND) // tick * tick, 1, False)
+
+    monkeypatch.setattr(clocks, "local", local)
+    monkeypatch.setattr(clocks, "read", server)
+    monkeypatch.setattr(dates, "time", SimpleNamespace(sleep=slept.append))
+    times, output = dates.Dates(lambda: 3), str(tmp_path / "output")
+    times.saw_write(str(tmp_path / "own"))
+    times.reach({output: 2}, 1)
+    times.before_program()
+    assert server().now_ns > times.of(output, 2)[-1]

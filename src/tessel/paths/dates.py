@@ -25,6 +25,7 @@ from tessel.paths.hooks import unwatched
 from tessel.paths.merge import are_same
 from tessel.paths.probes import exists
 from tessel.system import clocks
+from tessel.client.threads import is_own_thread
 from tessel.trees.tree import FRESH, Stamp, Tree
 from tessel.values import origin
 
@@ -82,15 +83,24 @@ class Lineup(NamedTuple):
     span_of: Callable[[int], range]
 
 
+class _Write(NamedTuple):
+    """One that the script has announced, and that may yet fail."""
+
+    path: str
+    timeline: _Timeline
+    when: int
+    least: int  #: An earlier change time is not from this write.
+    follows: int  #: The last version before it.
+    is_of_status: bool
+
+
 class Dates:
     def __init__(self, next_ticket: Callable[[], int]) -> None:
         self._next_ticket = next_ticket
         self._clocks: dict[int, tuple[int, int]] = {}  # By device: its lead, and its resolution.
         self._timelines = {_LOCAL: _Timeline()}  # By device.
         self._of_folder: dict[str, _Timeline] = {}  # For the paths of the latest `reach`.
-        # The script's latest files: each with its timeline, its time, the least that is new, and
-        # whether only its status changes.
-        self._own: deque[tuple[str, _Timeline, int, int, bool]] = deque(maxlen=_OPEN_AT_ONCE)
+        self._own: deque[_Write] = deque(maxlen=_OPEN_AT_ONCE)
         self._set: deque[tuple[str, int]] = deque(maxlen=_OPEN_AT_ONCE)  # Times that it has set.
         self._open_writes: dict[str, int] = {}  # The last change time of each open file.
         self.before_reach: Callable[[], None] = lambda: None
@@ -148,6 +158,7 @@ class Dates:
             return
         tick, (lead, resolution) = self._tick(device), self._clocks[device]
         follows_call, self._wrote_at = last > self._wrote_at, last
+        least = min(tick - max(resolution, _DOUBT_NS), _changed(path) + 1) if lead else tick
         if lead and timeline.times[-1] < tick:
             timeline.add(0, tick, _STEP_NS)  # A file that was not seen may be of this long tick.
         if timeline.times[-1] < tick:
@@ -155,14 +166,13 @@ class Dates:
         elif follows_call or timeline.times[-1] > tick:
             now = timeline.times[-1] + _ROOM_NS if lead else time.time_ns()
         else:
-            if lead:  # The file may show that the next tick has begun.
-                self._own.append((path, timeline, tick, tick, is_of_status))
+            if lead:  # The file's own tick may be before this estimate, or after it.
+                self._own.append(_Write(path, timeline, tick, least, last, is_of_status))
             return
         timeline.reach(last, 1, now - _STEP_NS)
         timeline.add(last, now, _STEP_NS)
         if follows_call or timeline.times[-1] > tick or lead:
-            least = tick - (max(resolution, _DOUBT_NS) if lead else 0)
-            self._own.append((path, timeline, timeline.times[-1], least, is_of_status))
+            self._own.append(_Write(path, timeline, timeline.times[-1], least, last, is_of_status))
 
     def saw_open_write(self, path: str, ticket: int) -> None:
         """The script has written to a file that it had open, before the call with this ticket."""
@@ -191,11 +201,14 @@ class Dates:
                     self._set.remove((path, when))
                     true_times.give(status, when, is_change=False)
         for row in self._own.copy() if self._own else ():
-            path, timeline, when, least, is_of_status = row
+            path, timeline, when, least, follows, is_of_status = row
             with suppress(OSError, ValueError):  # Another thread may have taken the row.
                 if (status := lstat(path)).st_ctime_ns < least:
                     continue
-                self._own.remove(row)
+                if not is_own_thread() or follows < self._next_ticket() - 1:
+                    self._own.remove(row)
+                elif row not in self._own.copy():  # It stays, since the write may be yet to come.
+                    continue
                 if status.st_ctime_ns > timeline.times[-1]:
                     timeline.add(0, status.st_ctime_ns, _STEP_NS)
                 true_times.give(status, when := max(when, status.st_ctime_ns), is_change=True)
@@ -205,14 +218,16 @@ class Dates:
     def before_program(self) -> None:
         """Its files get the disk's times, so wait until those are later than all given out."""
         self.date_own_files()
-        for device, (_, resolution) in self._clocks.copy().items():
+        for device, (lead, resolution) in self._clocks.copy().items():
             if timeline := self._timelines.get(device):
                 until = min(timeline.times[-1], self._tick(device) + 2 * max(resolution, _TICK_NS))
+                if lead and resolution < _DOUBT_NS:
+                    until += _DOUBT_NS
                 while self._tick(device) < until:
                     time.sleep(0.001)
 
     def _tick(self, device: int) -> int:
-        """Return the time that a file would get now, or a little less."""
+        """Return the time that a file would get now. For another machine, an estimate."""
         lead, resolution = self._clocks[device]
         return (clocks.local().now_ns + lead) // resolution * resolution
 
@@ -239,6 +254,12 @@ def this_run() -> range:
 def _leads() -> tuple[int, int]:
     with unwatched:
         return min(0, clocks.least_lead(origin.directory)), max(0, clocks.lead(origin.directory))
+
+
+def _changed(path: str) -> int:
+    with suppress(OSError):
+        return lstat(path).st_ctime_ns
+    return 0
 
 
 def _locate(folder: str) -> tuple[int, str]:

@@ -227,14 +227,16 @@ class Watcher:
                 self._publisher.dates.saw_write(name.real)
                 self._changing(name.real, leaving=False)
 
-    def _restamp(self, path: object, folder: int | None, how: How = How.READ) -> None:
+    def _restamp(
+        self, path: object, folder: int | None, how: How = How.READ, *, is_touch: bool = False
+    ) -> None:
         # A folder's new mode may shut out what tasks have yet to put there.
         if name := self._look(CONTENTS if how is How.CHMOD else ITSELF, path, folder):
             self._note(how, name)
-            self._publisher.dates.saw_write(name.real, is_of_status=True)
+            self._publisher.dates.saw_write(name.real, is_of_status=not is_touch)
 
     def _date(self, path: object, seconds: Any, ns: Any, folder: int | None) -> None:
-        self._restamp(path, folder, How.UTIME)
+        self._restamp(path, folder, How.UTIME, is_touch=not (seconds or ns))
         if (seconds or ns) and (name := self._name(path, folder)):
             self._publisher.dates.saw_dating(name.real, int(ns[1] if ns else seconds[1] * 10**9))
 
