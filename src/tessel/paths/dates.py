@@ -20,12 +20,12 @@ from os import lstat  # By name, because the one in `os` gets wrapped.
 from stat import S_ISDIR, S_ISREG
 from typing import NamedTuple
 
+from tessel.client.threads import is_own_thread
 from tessel.paths import true_times
 from tessel.paths.hooks import unwatched
 from tessel.paths.merge import are_same
 from tessel.paths.probes import exists
 from tessel.system import clocks
-from tessel.client.threads import is_own_thread
 from tessel.trees.tree import FRESH, Stamp, Tree
 from tessel.values import origin
 
