@@ -50,16 +50,25 @@ for each; it was not timed.
 Hashing at publication would also catch an edit that keeps size and time, but would read every output once more.
 
 At first that left out the files in a folder that the script moves in, and a file that is open as it moves (9 of 14 edits were undone).
-Now the observer walks the whole folder, at one `statx` an entry, and takes size and time again after each write through a descriptor from
-before the move. Neither was timed. A write through a mapping or stream from before the move looks like a stranger's, so the resume asks.
+Now the observer walks the whole folder, at one `statx` an entry; that was not timed.
+A write through a mapping or stream from before the move looks like a stranger's, so the resume asks.
 Excusing it would excuse the stranger's too.
 
 One such test failed once in ten runs. Its edit fell in the same tick as the run's end, and an edited file is left out of the seal. So its
 folder seemed to have been left empty, and the file stayed unasked, as a supplied input. A second edit after the end did that every time.
 The seal now names the job's files that were edited. After a lost machine it cannot, so there the resume asks about a supplied input too.
 
-Still open, with or without a move, is `edit_of_streamed_or_open_file_undone`. The observer never learns that a stream or mapping has gone,
-and takes any other file's time only as it is closed. Asking about all those files would stop each resume of a script that calls `np.save`.
+The same happened, with no move, to any file that was still open, or had ever been in a C stream or mapping, as by `np.save` or a shell's `>`.
+
+| Option | Verdict |
+| --- | --- |
+| Ask about all those files | Stops each resume of a script that calls `np.save`. |
+| Ask the kernel, by a lease, whether a writer is left | NFS grants none. |
+| **Count streams and mappings, and take size and time as the last one goes** | Chosen: `intercept/outlets.c`. One that is missed makes the resume ask. |
+
+Size and time are also taken after each seen write, at one more `statx`. On a network file system only the size is, since asking for the
+time would flush each write. A file's rows no longer count as exact if a stranger did more than add to them, as far as its size and the job's last
+32 bytes show. A checksum of the job's rows would show the rest. [What is left](limits/edits-of-mapped-files.md) while a stream or mapping is open.
 
 ## Databases
 

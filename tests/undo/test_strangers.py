@@ -8,8 +8,10 @@ from contextlib import closing
 
 import pytest
 
+from tessel.intercept import observer
 from tessel.undo import placeholder_for, survivors
 from tessel.undo.records import Head, Log
+from tests.support.commands import wait_until
 from tests.undo.harness import NO_WATCHER
 
 CONVERT = """
@@ -424,6 +426,93 @@ def test_a_write_through_a_mapping_from_before_the_move_is_asked_about(project):
     assert "out, and so has someone else" in project.refusal()
     project.run("--undo")
     assert project.read("out") == "more"
+
+
+WRITERS = """
+import ctypes, mmap
+c = ctypes.CDLL(None); c.fopen.restype = ctypes.c_void_p
+def stream(name=b"out"):
+    c.fputs(b"ours", opened := ctypes.c_void_p(c.fopen(name, b"a")))
+    return opened
+def mapping():
+    with open("out", "a+b") as file:
+        file.truncate(4)
+        return mmap.mmap(file.fileno(), 0)
+"""
+WRITES = {
+    "stream": "c.fclose(stream())",
+    "two streams": "first, second = stream(), stream(); c.fclose(first); c.fclose(second)",
+    "renamed stream": 's = stream(b"draft"); os.rename("draft", "out"); c.fclose(s)',
+    "mapping": 'with mapping() as view: view[:] = b"ours"',
+    "moved mapping": "with mapping() as view: view.resize(1 << 20); view[-1] = 1",
+    "shell": 'os.system("echo ours > out")',
+    "live shell": (
+        'p = subprocess.Popen("echo ours > out; echo; read a", shell=True, stdin=-1, stdout=-1);'
+        " p.stdout.readline()"
+    ),
+    "program": 'subprocess.run(["echo", "ours"], stdout=(file := open("out", "w")))',
+    "open": 'print("ours", file=(file := open("out", "w")), flush=True)',
+    "open to append": 'print("ours", file=(file := open("out", "a")), flush=True)',
+    "cut": 'Path("out").write_text("ours"); os.truncate("out", 2)',
+}
+
+
+@pytest.mark.parametrize("growth", [None, 0, 3], ids=["no edit", "same size", "longer"])
+@pytest.mark.parametrize("way", WRITES)
+def test_an_edit_is_known_however_the_job_wrote_the_file(project, way, growth):
+    def edit():
+        status = (project / "out").stat()
+        project.write(out="x" * (status.st_size + growth))
+        os.utime(project / "out", ns=(status.st_mtime_ns + 10**9,) * 2)
+
+    project.write(f"{WRITERS}{WRITES[way]}\nif not run.is_resumed: {PAUSE}")
+    stop_after(project, edit if growth is not None else lambda: None)
+    if growth is None:
+        assert not project.run().stderr
+    else:
+        assert "out, and so has someone else" in project.refusal()
+
+
+def test_an_edit_is_known_after_a_program_that_nobody_waits_for(project):
+    def edit():
+        folder, paths = str(project.runs()[-1]), [str(project / "out")]
+        wait_until(lambda: not observer.out_of_sight(folder, paths), "an inspection")
+        project.write(out="mine, and longer")
+
+    program = 'p = subprocess.Popen("exec echo ours > out", shell=True, stderr=-1); p.stderr.read()'
+    project.write(f"{program}\nif not run.is_resumed: {PAUSE}")
+    stop_after(project, edit)
+    assert "out, and so has someone else" in project.refusal()
+
+
+@pytest.mark.parametrize("more", ["file.close()", 'file.write(b"2")'])
+def test_an_edit_of_an_open_file_stays_known(project, more):
+    script = '(file := open("out", "wb", 0)).write(b"1")'
+    project.write(f"{script}\nif not run.is_resumed: {PAUSE}{more}")
+    stop_after(project, lambda: (project.write(out="x"), os.utime(project / "out", (1, 1))))
+    assert "out, and so has someone else" in project.refusal()
+
+
+def test_threads_and_programs_that_write_one_file_are_no_strangers(project):
+    script = """
+from concurrent.futures import ThreadPoolExecutor
+file = os.open("out", os.O_RDWR | os.O_CREAT); os.write(file, b"ours")
+def write(n):
+    os.pwrite(file, b"1", 0); c.fclose(stream())
+    with mmap.mmap(file, 4) as view: view[1] = 50
+    if n % 50 == 0: os.system("printf ours >> out")
+list(ThreadPoolExecutor(4).map(write, range(500)))
+"""
+    project.write(WRITERS + script)
+    project.stop()
+    assert not project.run().stderr
+
+
+@pytest.mark.parametrize("script", ["c.fflush(stream())", '(view := mapping())[:] = b"ours"'])
+def test_a_resume_names_the_files_that_were_out_of_sight_to_the_end(project, script):
+    project.write(f"{WRITERS}{script}; stop()")
+    project.stop()
+    assert f"still had {project / 'out'} in a C stream or a mapping" in project.run().stderr
 
 
 def test_a_name_that_the_job_made_and_removed_is_free_for_others(project):

@@ -4,7 +4,9 @@
 #include "observer.h"
 
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 
 /* A mapping can change any of its bytes, and a script may make one between each two calls. */
@@ -94,7 +96,7 @@ void remember_content(Inode *inode, const struct statx *status) {
 }
 
 static bool has_changed(const Inode *inode, const struct statx *status) {
-    return inode->is_known && !inode->is_blind && !inode->writers &&
+    return inode->is_known && !inode->outlets && !inode->writers &&
            (inode->size != (long)status->stx_size ||
             (inode->time && inode->time != nanoseconds_of(status->stx_mtime)));
 }
@@ -133,14 +135,13 @@ static __attribute__((noinline)) Inode *adopt(int file, const struct statx *stat
 }
 
 /* Returns the file, with the lock, if a change through this descriptor is the log's concern. */
-static Inode *enter(int file, int *flags) {
-    struct statx status;
-    if (file < 0 || describe(file, "", AT_STATX_DONT_SYNC, &status) || !S_ISREG(status.stx_mode) ||
+static Inode *enter(int file, int *flags, struct statx *status) {
+    if (file < 0 || describe(file, "", AT_STATX_DONT_SYNC, status) || !S_ISREG(status->stx_mode) ||
         !take_log_lock())
         return NULL;
-    Inode *inode = find_inode(&status);
-    if (status.stx_nlink && (!inode || inode->rules != shared->rules))
-        inode = adopt(file, &status);
+    Inode *inode = find_inode(status);
+    if (status->stx_nlink && (!inode || inode->rules != shared->rules))
+        inode = adopt(file, status);
     if (inode && (inode->is_tracked || inode->item[LOG]) && !inode->is_output) {
         *flags = subject ? *flags : RAW(fcntl, file, F_GETFL);
         if (*flags & O_ACCMODE)
@@ -165,7 +166,7 @@ static void keep_in_all(Inode *inode, int file, long start, long end) {
 /* Appends. */
 
 typedef struct {
-    char link[64];
+    const char *path;
     const Appends *appends;
     long end;
 } Tail;
@@ -173,10 +174,16 @@ typedef struct {
 static long has_same_tail(void *context) {
     const Tail *tail = context;
     char found[TAIL_BYTES];
-    int size = tail->appends->tail_bytes, file = RAW(openat, AT_FDCWD, tail->link, O_RDONLY | O_CLOEXEC);
+    int size = tail->appends->tail_bytes, file = RAW(openat, AT_FDCWD, tail->path, O_RDONLY | O_CLOEXEC);
     long length = RAW(pread64, file, found, size, tail->end - size);
     RAW(close, file);
     return length < 0 || !memcmp(found, tail->appends->tail, size);
+}
+
+/* Whether a stranger has left the job's last append where it was, and added more. */
+bool has_only_grown(const Inode *inode, const char *path, long size) {
+    Tail tail = {path, find_slot((Key){APPENDS, inode->serial}), inode->size};
+    return size > inode->size && tail.appends && tail.appends->record >= 0 && apart(has_same_tail, &tail) > 0;
 }
 
 static __attribute__((noinline)) void start_rows(Appends *appends, int file, long size) {
@@ -192,17 +199,21 @@ static void before_append(Call *call, long size) {
     Appends *appends = SLOT(Appends, APPENDS, inode->serial);
     int mask = STATX_SIZE | STATX_INO | (inode->time ? STATX_MTIME : 0); /* NFS flushes for that. */
     RAW(statx, call->at, "", AT_EMPTY_PATH, mask, &status);
+    for (int waits = 0; waits < 100 && has_changed(inode, &status) && (long)status.stx_size == inode->size; waits++) {
+        RAW(nanosleep, (&(struct timespec){0, 1000000}), NULL); /* Another's append sets the time first. */
+        RAW(statx, call->at, "", AT_EMPTY_PATH, mask, &status);
+    }
     long end = status.stx_size;
     if (has_changed(inode, &status)) {
-        Tail tail = {"", appends, inode->size};
-        descriptor_link(call->at, tail.link);
-        if (end > inode->size && appends->record >= 0 && apart(has_same_tail, &tail) > 0)
+        char link[64];
+        descriptor_link(call->at, link);
+        if (has_only_grown(inode, link, end))
             add_record(LOG, THEIR_ROWS, "", (Facts){status.stx_ino, inode->size, end});
         else
             check_descriptor(call->at);
     }
     keep_in_all(inode, call->at, 0, 0);
-    if (!appends->record && !inode->is_blind && !inode->writers)
+    if (!appends->record && !inode->writers)
         start_rows(appends, call->at, end);
     Record *rows = appends->record > 0 ? record_at(appends->record) : NULL;
     if (rows)
@@ -232,18 +243,20 @@ static void after_append(Call *call, long written) {
 
 /* Writes that are not seen one by one. */
 
-static __attribute__((noinline)) void check_source(const char *source) {
+static __attribute__((noinline)) Outlet *go_blind(Inode *inode, const char *source, long handle) {
     Site site;
-    if (!find_site(&site, AT_FDCWD, source, FOLLOW))
+    bool is_found = find_file(&site, LOG, inode, source);
+    if (is_found)
         check_for_stranger(&site);
+    else
+        *site.path = 0, is_found = !describe(AT_FDCWD, source, 0, &site.self);
+    lose_sight(inode);
+    SLOT(Appends, APPENDS, inode->serial)->record = -1;
+    return is_found ? add_outlet(&site, handle) : NULL;
 }
 
-static void go_blind(Inode *inode, const char *source, long start, long end, long steps_start) {
+static void keep_unseen(Inode *inode, const char *source, long start, long end, long steps_start) {
     struct statx status;
-    if (inode->is_known)
-        check_source(source);
-    lose_sight(inode);
-    inode->is_blind = true;
     if (stamp_of(LOG))
         keep_bytes(LOG, inode, source, start, end);
     if (!stamp_of(STEPS) || inode->born[STEPS] == stamp_of(STEPS) || describe(AT_FDCWD, source, 0, &status))
@@ -256,14 +269,15 @@ static void go_blind(Inode *inode, const char *source, long start, long end, lon
 
 static void expect_range(int file, int flags, long start, long size, bool may_go_back) {
     char link[64];
-    Inode *inode = enter(file, &flags);
+    Inode *inode = enter(file, &flags, &(struct statx){0});
     if (!inode)
         return;
     descriptor_link(file, link);
+    go_blind(inode, link, file);
     if (flags & O_APPEND)
-        go_blind(inode, link, 0, 0, 0);
+        keep_unseen(inode, link, 0, 0, 0);
     else
-        go_blind(inode, link, start, sum(start, size), may_go_back ? start : RAW(lseek, file, 0, SEEK_CUR));
+        keep_unseen(inode, link, start, sum(start, size), may_go_back ? start : RAW(lseek, file, 0, SEEK_CUR));
     give_log_lock();
 }
 
@@ -295,15 +309,17 @@ static const char *item_with_inode(long number) {
 }
 
 /* For a mapping whose descriptor is not at hand. `number` is that of its inode. */
-void expect_mapped_writes(const char *path, long number, long start, long size) {
+void expect_mapped_writes(const char *path, long number, long address, long start, long size) {
     Site site;
     if (!take_log_lock())
         return;
     bool is_named = !find_site(&site, AT_FDCWD, path, FOLLOW) && site.self.stx_mode;
     bool is_kept = !is_named && record_at(HEAD_BYTES + head->length) &&
                    (path = item_with_inode(number)) && !find_site(&site, AT_FDCWD, path, FOLLOW);
-    if ((is_named ? site.is_tracked : is_kept) && S_ISREG(site.self.stx_mode))
-        go_blind(inode_of(&site.self), site.path, start, sum(start, size), start);
+    if ((is_named ? site.is_tracked : is_kept) && S_ISREG(site.self.stx_mode)) {
+        go_blind(inode_of(&site.self), site.path, address);
+        keep_unseen(inode_of(&site.self), site.path, start, sum(start, size), start);
+    }
     give_log_lock();
 }
 
@@ -329,7 +345,8 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
     if (kind->action == MAPS && !(with[2] & PROT_WRITE && with[3] & MAP_SHARED && !(with[3] & MAP_ANONYMOUS)))
         return 0;
     note_write(with[kind->file]);
-    Inode *inode = enter(call->at = with[kind->file], &flags);
+    struct statx status;
+    Inode *inode = enter(call->at = with[kind->file], &flags, &status);
     if (!inode)
         return 0;
     call->holds_lock = call->is_tracked = true;
@@ -340,7 +357,8 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
     if (kind->action == MAPS) {
         char link[64];
         descriptor_link(call->at, link);
-        return go_blind(inode, link, start, sum(start, size), start), 0;
+        call->outlet = go_blind(inode, link, -1), call->ending = ENDS_MAPPING;
+        return keep_unseen(inode, link, start, sum(start, size), start), 0;
     }
     if (kind->number == SYS_pwritev2 && with[kind->offset + 1] & RWF_APPEND)
         flags |= O_APPEND;
@@ -348,7 +366,7 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
         call->data = kind->action == WRITES ? (char *)with[1] : NULL;
         return before_append(call, size), 0;
     }
-    if (inode->is_known)
+    if (inode->is_known && (!inode->is_dirty || has_changed(inode, &status)))
         check_descriptor(call->at);
     lose_sight(inode);
     if (kind->action == TRUNCATES || (kind->action == ALLOCATES && with[1] & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE)))
@@ -381,20 +399,50 @@ int before_cloning(Call *call, const long with[6]) {
     return before_write(call, find_file_call(SYS_pwrite64), (long[6]){with[0], 0, size, range.dest_offset});
 }
 
-static void remember_writes(Inode *inode, int file) {
+/* Whether a write's time is final at once. A server gives its own, when the bytes reach it. */
+static bool dates_at_once(int file, const struct statx *status) {
+    enum { ZFS_MAGIC = 0x2fc12fc1, XFS_MAGIC = 0x58465342 };
+    struct statfs system;
+    uint32_t *kind = SLOT(uint32_t, DEVICE, status->stx_dev_major, status->stx_dev_minor);
+    if (!*kind && !RAW(fstatfs, file, &system))
+        *kind = system.f_type;
+    return *kind == EXT4_SUPER_MAGIC || *kind == XFS_MAGIC || *kind == BTRFS_SUPER_MAGIC || *kind == ZFS_MAGIC ||
+           *kind == F2FS_SUPER_MAGIC || *kind == TMPFS_MAGIC || *kind == OVERLAYFS_SUPER_MAGIC;
+}
+
+static bool is_settled(const Inode *inode, const struct statx *status) {
+    return !inode->outlets && !inode->writers && !(inode->is_known && inode->size != (long)status->stx_size);
+}
+
+/* Of a file that is still open. Its closing takes the time again. */
+static void remember_so_far(int file) {
     struct statx status;
-    if (inode->is_dirty && !inode->is_blind && !inode->writers && !describe(file, "", 0, &status) &&
-        !(inode->is_known && inode->size != (long)status.stx_size))
+    Inode *inode = subject || describe(file, "", AT_STATX_DONT_SYNC, &status) ? NULL : find_inode(&status);
+    if (!inode || inode->is_output || !is_settled(inode, &status))
+        return;
+    remember_content(inode, &status);
+    inode->time *= dates_at_once(file, &status);
+    inode->is_dirty = true;
+}
+
+/* Or after an opening that leaves the file empty. */
+void after_truncation(int at, const char *path) {
+    struct statx status;
+    if (!*path)
+        return remember_so_far(at);
+    Inode *inode = describe(at, path, 0, &status) ? NULL : find_inode(&status);
+    if (inode && !inode->is_known && !inode->is_output && is_settled(inode, &status))
         remember_content(inode, &status);
 }
 
 void after_write(Call *call, long result) {
+    bool is_logged = take_log_lock();
     if (call->ending == ENDS_APPEND)
         after_append(call, result);
     else
         __atomic_sub_fetch(&call->inode->writers, 1, __ATOMIC_ACQ_REL);
-    if (call->inode->is_moved_in && take_log_lock()) {
-        remember_writes(call->inode, call->at);
+    if (is_logged) {
+        remember_so_far(call->at);
         give_log_lock();
     }
 }
@@ -402,9 +450,13 @@ void after_write(Call *call, long result) {
 /* Remembers how the job leaves a file that it has written. */
 void before_close(int file) {
     int flags = 0;
-    Inode *inode = enter(file, &flags);
+    struct statx status;
+    Inode *inode = enter(file, &flags, &status);
     if (!inode)
         return;
-    remember_writes(inode, file);
+    if (inode->outlets)
+        end_outlets(file, 1);
+    if (inode->is_dirty && !describe(file, "", 0, &status) && is_settled(inode, &status) && !has_changed(inode, &status))
+        remember_content(inode, &status);
     give_log_lock();
 }

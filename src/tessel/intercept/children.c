@@ -6,6 +6,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
 #include <signal.h>
 #include <sys/resource.h>
@@ -21,6 +22,7 @@ static bool is_outside_signal(int number) {
 static void note_end(pid_t child, int signal) {
     int error = errno;
     check_disk();
+    after_programs_end();
     if (is_viewing() && !was_sent(child, signal) && is_outside_signal(signal))
         add_state(LOST_PROGRAM);
     errno = error;

@@ -213,6 +213,8 @@ FILE *fdopen(int file, const char *mode) {
 
 /* libc's own streams write to the standard descriptors. */
 static int copied(int result) {
+    if (result >= 0)
+        end_stream(result);
     if (result == STDOUT_FILENO || result == STDERR_FILENO)
         expect_unseen_writes(result, false);
     return result;

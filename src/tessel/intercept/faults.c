@@ -164,7 +164,10 @@ int fclose(FILE *stream) {
     if (is_ours)
         check_stream(stream);
     excuse_if_unread(stream);
+    long closing = (long)&is_ours; /* Another thread may get its descriptor's number at once. */
+    remap_outlets(stream->_fileno, 1, closing);
     int result = NEXT(fclose)(stream);
+    end_stream(closing);
     if (result && is_ours && is_disk_error(errno))
         note_fault(errno);
     return result;

@@ -37,7 +37,7 @@ static void expect_row(const char *row, const Addresses *wanted) {
     unsigned long first = start > wanted->start ? start : wanted->start;
     unsigned long size = (end < wanted->end ? end : wanted->end) - first + wanted->growth;
     if (rights[1] == 'w' || wanted->become_writable)
-        expect_mapped_writes(path, inode, offset + first - start, (size + getpagesize() - 1) & -getpagesize());
+        expect_mapped_writes(path, inode, first, offset + first - start, (size + getpagesize() - 1) & -getpagesize());
 }
 
 static __attribute__((noinline)) void expect_writes(Addresses wanted) {
@@ -81,9 +81,22 @@ void *mremap(void *address, size_t size, size_t new_size, int flags, ...) {
     if (may_be_shared && new_size > size)
         expect_writes((Addresses){(long)address, (long)address + 1, new_size - 1});
     long result = KERNEL(mremap, address, size, new_size, flags, wanted);
-    if (may_be_shared && result != -1)
+    if (may_be_shared && result != -1) {
         saw_shared_mapping(result, new_size);
+        remap_outlets((long)address, size, result);
+    }
     return (void *)result;
+}
+
+int munmap(void *address, size_t size) {
+    /* With the lock, no other thread's new mapping at this address is taken for the old one. */
+    bool may_be_shared = is_observed() && mark_stretches((long)address, 0, false) && take_log_lock();
+    long error = RAW(munmap, address, size);
+    if (may_be_shared && !error)
+        end_outlets((long)address, size);
+    if (may_be_shared)
+        give_log_lock();
+    return error ? fail(-error) : 0;
 }
 
 /* For `observer.py`: those that were made before the run. */

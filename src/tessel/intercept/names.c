@@ -226,6 +226,11 @@ int before_making(Call *call, int at, const char *path, bool is_link) {
     return 0;
 }
 
+static void take_outlets(Call *call, const char *from, int to_at, const char *to) {
+    if (*from && has_outlets_at(from))
+        call->at = to_at, call->outlets_go.path = to, call->outlets_go.old_length = strlen(from);
+}
+
 int before_link(Call *call, int at, const char *path, int following, int to_at,
                 const char *to_path) {
     Site from, to;
@@ -233,6 +238,7 @@ int before_link(Call *call, int at, const char *path, int following, int to_at,
     if (result || !call->is_link || find_site(&to, to_at, to_path, NO_FOLLOW))
         return result;
     const char *source = path && !find_site(&from, at, path, following) ? from.path : "";
+    take_outlets(call, source, to_at, to_path);
     EACH_UNDO_LOG(log)
         await_result(call, add_record(log, HARD_LINK, to.path, (Facts){.other = source}));
     if (own_call)
@@ -285,13 +291,6 @@ static bool is_same_device(const Site *one, const Site *other) {
            one->folder.stx_dev_minor == other->folder.stx_dev_minor;
 }
 
-/* A file comes from an untracked place, and may be open. Writes through a mapping or stream that
- * was made there cannot be told from a stranger's, so a resume asks about those too. */
-static void meet_file(Inode *inode, const struct statx *status) {
-    remember_content(inode, status);
-    inode->is_moved_in = true;
-}
-
 typedef struct {
     Site *from;
     char *to;
@@ -319,7 +318,7 @@ static int meet_entry(const struct dirent64 *entry, void *context) {
             meet_folder(move);
         bool is_edited = site->self.stx_nlink > 1 && has_other_content(site); /* By another name. */
         if (S_ISREG(site->self.stx_mode) && !is_edited)
-            meet_file(inode, &site->self);
+            remember_content(inode, &site->self);
     }
     site->self = site->folder, site->folder = above;
     site->path[from] = move->to[to] = 0;
@@ -367,6 +366,7 @@ int before_rename(Call *call, int at, const char *path, int to_at, const char *t
         EACH_UNDO_LOG(log)
             keep_source(call, log, &from, &to);
         vacate(call, &from);
+        take_outlets(call, from.path, to_at, to_path);
     }
     return 0;
 }
@@ -492,8 +492,10 @@ int before_truncation(Call *call, const char *path, long size) {
     int found = enter(call, &site, AT_FDCWD, path, FOLLOW);
     if (found > 0 && exists(&site))
         note_use(&site, READS, false);
-    if (found > 0 && size >= 0 && needs_keeping(&site))
+    if (found > 0 && size >= 0 && needs_keeping(&site)) {
         keep_tail(call, &site, size);
+        call->path = path, call->ending = ENDS_TRUNCATION;
+    }
     return found < 0 ? -1 : 0;
 }
 
@@ -568,8 +570,8 @@ static Inode *welcome(Call *call, const struct statx *status) {
     }
     if (call->is_birth && S_ISDIR(status->stx_mode) && *shared->last_folder.path)
         shared->last_folder.inode = status->stx_ino;
-    if (call->moves_file_in)
-        meet_file(inode, status);
+    if (call->moves_file_in) /* If it has a mapping or stream from there, a resume may ask. */
+        remember_content(inode, status);
     inode->is_tracked = true;
     inode->rules = shared->rules;
     return inode;
@@ -601,6 +603,8 @@ void after_naming(Call *call, long result) {
     }
     if (result < 0)
         return;
+    if (call->outlets_go.path)
+        move_outlets(call->outlets_go.old_length, call->at, call->outlets_go.path);
     if (call->vacated)
         call->vacated->holder = NO_HOLDER;
     if (call->taken && call->inode) {
@@ -614,8 +618,6 @@ void after_open(Call *call, int file) {
     call->at = file;
     call->path = "";
     after_naming(call, file);
-    if (file >= 0 && call->inode && call->is_birth)
-        call->inode->is_dirty = true;
-    if (file >= 0 && call->inode)
-        call->inode->is_moved_in = false;
+    if (file >= 0 && call->inode && (call->is_birth || call->flags & O_TRUNC))
+        after_truncation(file, "");
 }

@@ -121,6 +121,10 @@ bool end_call(Call *call, long result) {
         after_connection(call, result < 0 && error == ECONNREFUSED);
     else if (call->ending == ENDS_DESCRIBING)
         after_describing(call);
+    else if (call->ending == ENDS_MAPPING)
+        after_mapping(call, result);
+    else if (call->ending == ENDS_TRUNCATION)
+        after_truncation(AT_FDCWD, call->path);
     else if (call->ending != ENDS_SIMPLY)
         after_write(call, result);
     if (call->flags && result >= 0 && (subject || result == STDOUT_FILENO || result == STDERR_FILENO))
@@ -237,6 +241,7 @@ int tessel_log_attach(const char *run, const char *library) {
     is_script = may_hold_locks = has_loaded = true;
     error = -open_logs(run, FIRST);
     if (!error && take_log_lock()) {
+        shared->script = getpid();
         exempt_output(STDOUT_FILENO);
         exempt_output(STDERR_FILENO);
         give_log_lock();
@@ -273,7 +278,9 @@ bool tessel_log_has_changed(const char *path, bool or_added) {
                        ((find_inode(&site.folder) && has_other_holder(&site)) ||
                         has_other_content(&site) || is_added(&site));
     if (has_changed && !or_added)
-        has_changed = has_other_content(&site) || name_of(&site)->holder > 0;
+        has_changed = has_other_content(&site)
+                          ? !has_only_grown(find_inode(&site.self), site.path, site.self.stx_size)
+                          : name_of(&site)->holder > 0;
     give_log_lock();
     return has_changed;
 }

@@ -96,12 +96,12 @@ typedef struct {
     long size, time; /* As the job left it, if `is_known`. A time of 0 is not known. */
     int rules;       /* The count of rules by which `is_tracked` was decided. */
     int writers;     /* Calls under way. */
+    int outlets;     /* With any, the job may write it unseen. See `outlets.c`. */
     bool is_tracked;
     bool is_output; /* The script's standard output or error. */
     bool is_known, is_dirty;
     bool is_spared; /* It is a recorded call's output, and is kept if it loses its name. */
-    bool is_blind;  /* The job may write it with no call that is seen. */
-    bool is_moved_in; /* From an untracked place, and it has not been opened to write since. */
+    bool is_moved_in; /* It is a folder from an untracked place, whose entries are all known. */
 } Inode;
 
 /* A name in a folder. */
@@ -120,6 +120,8 @@ typedef struct {
     bool is_tracked;
 } Site;
 
+typedef struct Outlet Outlet;
+
 /* A system call, from `begin_call` to `end_call`. */
 typedef struct {
     int tries; /* With a full disk. */
@@ -129,7 +131,10 @@ typedef struct {
         const char *path;
     } wanted; /* What is missing, if the call says that something is. */
     bool holds_lock, is_tracked;
-    enum { ENDS_SIMPLY, ENDS_OPEN, ENDS_NAMING, ENDS_WRITE, ENDS_APPEND, ENDS_CONNECTION, ENDS_DESCRIBING } ending;
+    enum {
+        ENDS_SIMPLY, ENDS_OPEN, ENDS_NAMING, ENDS_WRITE, ENDS_APPEND, ENDS_CONNECTION, ENDS_DESCRIBING,
+        ENDS_MAPPING, ENDS_TRUNCATION
+    } ending;
     int at; /* The descriptor, or with `path` what the call leaves in place. */
     const char *path;
     bool is_birth, is_link;
@@ -141,6 +146,11 @@ typedef struct {
     Name *taken, *vacated;
     Inode *inode, *dropped; /* The one that it writes, and one that loses its last name. */
     const char *data;       /* What it appends, if that is in one piece. */
+    Outlet *outlet;         /* The mapping that it makes. */
+    struct {
+        size_t old_length;
+        const char *path;
+    } outlets_go; /* Where it takes files that have outlets. */
 } Call;
 
 /* A system call that changes a file through a descriptor. */
@@ -231,7 +241,7 @@ Record *record_at(long offset);
 long offset_of(const Record *record);
 
 typedef enum {
-    INODE, NAME, SIZE, BLOCK, DESCRIBED, APPENDS, NOTE, LISTENER, RULE, COUNTER, SCANNED, DATE
+    INODE, NAME, SIZE, BLOCK, DESCRIBED, APPENDS, NOTE, LISTENER, RULE, COUNTER, SCANNED, DATE, OUTLET, DEVICE
 } Topic;
 typedef struct {
     Topic topic;
@@ -244,7 +254,8 @@ uint64_t hash_text(const char *text);
 
 enum { MAX_STORES = 64 };
 typedef struct {
-    long serials, items, misses, steps, rules;
+    long serials, items, misses, steps, rules, outlets;
+    pid_t script;
     long has_moved_old[2]; /* Stamps: something old may lie in a new folder. */
     long lease_due, sync_ns, names_paid; /* For `leases.c`. */
     bool is_hasty;
@@ -266,6 +277,7 @@ int find_site(Site *site, int at, const char *path, int following);
 bool is_tracked_path(const char *path);
 void remember_folder(const char *path, uint64_t inode);
 void add_rule(const char *prefix, bool is_tracked);
+Key key_of(const struct statx *status);
 Inode *find_inode(const struct statx *status);
 Inode *inode_of(const struct statx *status);
 void renew(Inode *inode);
@@ -301,18 +313,30 @@ void after_naming(Call *call, long result);
 
 /* bytes.c */
 bool has_other_content(const Site *site);
+bool has_only_grown(const Inode *inode, const char *path, long size);
 void check_for_stranger(const Site *site);
 void keep_bytes(Log log, Inode *inode, const char *source, long start, long end);
 void lose_sight(Inode *inode);
 void remember_content(Inode *inode, const struct statx *status);
 int before_write(Call *call, const FileCall *kind, const long with[6]);
 void after_write(Call *call, long result);
+void after_truncation(int at, const char *path);
 void before_close(int file);
-void expect_mapped_writes(const char *path, long number, long start, long size);
+void expect_mapped_writes(const char *path, long number, long address, long start, long size);
 int before_cloning(Call *call, const long with[6]);
 void expect_any_writes(int file, int flags);
 void expect_unseen_range(int file, long start, long size);
 void expect_unseen_writes(int file, bool may_go_back);
+
+/* outlets.c. The first five need the lock. */
+Outlet *add_outlet(const Site *site, long handle);
+void after_mapping(Call *call, long address);
+bool has_outlets_at(const char *path);
+void move_outlets(size_t length, int at, const char *to);
+void end_outlets(long first, long count);
+void end_stream(long handle);
+void remap_outlets(long first, long count, long handle);
+void after_programs_end(void);
 
 /* notes.c */
 bool is_kernels(const char *path);

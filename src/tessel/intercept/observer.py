@@ -2,7 +2,8 @@
 
 import ctypes
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from typing import Any, Literal
 
@@ -14,7 +15,7 @@ How = Literal["a", "k", "r", "l", "w"]
 
 _library = loaded()
 _library.tessel_log_sight.restype = _library.tessel_log_next_step.restype = ctypes.c_long
-for _name in "is_joined", "look_on", "has_changed", "makes_own_calls", "is_new":
+for _name in "is_joined", "look_on", "has_changed", "has_outlet", "makes_own_calls", "is_new":
     getattr(_library, f"tessel_log_{_name}").restype = ctypes.c_bool
 
 
@@ -163,13 +164,33 @@ def makes_own_calls(library: str) -> bool:
 def changed_by_others(run: str, paths: Iterable[str], *, or_added: bool = True) -> list[str]:
     """Return those that are known not to be as a run left them, even if only added to.
 
-    Without `or_added`, a path at which the run left nothing does not count.
+    Without `or_added`, new files do not count, and nor do rows that follow the run's.
     Nothing is known on another machine, or to a process that belongs to a run.
     """
+    with _looking_on(run) as can_tell:
+        has_changed = _library.tessel_log_has_changed
+        return [path for path in paths if can_tell and has_changed(os.fsencode(path), or_added)]
+
+
+def out_of_sight(run: str, paths: Iterable[str]) -> list[str]:
+    """Return those that a run still has, or had to its end, in a C stream or a mapping."""
+    with _looking_on(run) as can_tell:
+        return [p for p in paths if can_tell and _library.tessel_log_has_outlet(os.fsencode(p))]
+
+
+def note_ended_programs(run: str) -> None:
+    """Unseen changes of their files are others' from now on."""
+    with _looking_on(run) as can_tell:
+        if can_tell:
+            _library.tessel_log_end_dead_outlets()
+
+
+@contextmanager
+def _looking_on(run: str) -> Iterator[bool]:
     with paused():
-        if not _library.tessel_log_look_on(os.fsencode(run)):
-            return []
+        can_tell = _library.tessel_log_look_on(os.fsencode(run))
         try:
-            return [p for p in paths if _library.tessel_log_has_changed(os.fsencode(p), or_added)]
+            yield can_tell
         finally:
-            detach()
+            if can_tell:
+                detach()

@@ -186,7 +186,7 @@ void add_rule(const char *prefix, bool is_tracked) {
     shared->rules++;
 }
 
-static Key key_of(const struct statx *status) {
+Key key_of(const struct statx *status) {
     return (Key){INODE, (uint64_t)status->stx_dev_major << 32 | status->stx_dev_minor,
                  status->stx_ino,
                  status->stx_mask & STATX_BTIME ? nanoseconds_of(status->stx_btime) : 0};

@@ -60,6 +60,7 @@ class Seal:
     doubtful: list[str] = field(default_factory=list)  #: Their records may be lost, or never were.
     removed: list[str] = field(default_factory=list)  #: By a stranger, while the run was alive.
     edited: list[str] = field(default_factory=list)  #: Likewise.
+    unseen: list[str] = field(default_factory=list)  #: In a C stream or mapping to the end.
     vacant: list[str] = field(default_factory=list)  #: New names that it has removed again.
     is_late: bool = False
     is_by_times: bool = False  #: How the run had left each file was lost with its machine.
@@ -80,7 +81,7 @@ def load(run: LoggedRun) -> Seal | None:
 
     seal.paths = {now(path): Sealed(*each) for path, each in seal.paths.items()}
     seal.own_rows = {now(p): [rows.Rows(*r) for r in each] for p, each in seal.own_rows.items()}
-    for paths in seal.unchanged, seal.doubtful, seal.removed, seal.edited, seal.vacant:
+    for paths in seal.unchanged, seal.doubtful, seal.removed, seal.edited, seal.unseen, seal.vacant:
         paths[:] = map(now, paths)
     return seal
 
@@ -94,6 +95,7 @@ def inspect(run: LoggedRun) -> None:
     (clock := Path(run.folder, "clock")).touch()
     began_ns, model = lstat(clock).st_mtime_ns, Rewound(run.records(), is_copy=False)
     paths = {path for node in model.nodes for path, _ in subjects(node)} | set(model.coming())
+    observer.note_ended_programs(run.folder)
     foreign = observer.changed_by_others(run.folder, paths)
     foreign = observer.changed_by_others(run.folder, foreign)  # A write may have been ending.
     files.store(f"{run.folder}/{_INSPECTION}", [began_ns, foreign])
@@ -140,6 +142,7 @@ def make(run: LoggedRun) -> Seal:
     if is_known and foreign:
         present = foreign.difference(seal.removed)
         seal.edited = observer.changed_by_others(run.folder, present, or_added=False)
+    edited = set(seal.edited)
     seal.vacant = [e.path for e in records if e.kind == Kind.NEW and not files.exists(e.path)]
     for node, pairs in found.items():
         for path, status in pairs:
@@ -152,12 +155,14 @@ def make(run: LoggedRun) -> Seal:
                     status.st_mode, status.st_size, status.st_mtime_ns, digest
                 )
         with suppress(PermissionError):
-            is_exact = appends.is_exact(node) and not has_lost_writes
+            is_exact = appends.is_exact(node) and not has_lost_writes and node.now not in edited
             if rows.is_appended(node) and (node.now in seal.paths or is_exact):
                 spans = (appends if is_exact else rows.Appends([])).own(node)
                 seal.own_rows[node.now] = rows.describe(node.now, spans)
             if node.now in seal.paths and node.size and has_original_bytes(node):
                 seal.unchanged.append(node.now)
+    if is_known:
+        seal.unseen = observer.out_of_sight(run.folder, seal.contents().keys() - seal.unchanged)
     return seal
 
 

@@ -1,0 +1,33 @@
+#: Wrong answers
+#: Someone else edits a file while the script or its program has it in a C stream or a mapping, or until a static program
+#: that opened it ends. If nobody waits for the program, that lasts to the next check, about a second more. The resume
+#: undoes the edit unasked, saves the file, and says where. Stop the run before you edit.
+#: Shows: (?s)an earlier content of.*FAULT: exit 0, out is 1
+# See journal/limits/edits-of-mapped-files.md. With `twin`, the script makes the second change itself.
+. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+mkdir w; cd w; printf 0 > out
+cat > s.py <<P
+import mmap, os, time, tessel
+view = mmap.mmap(os.open("out", os.O_RDWR), 0)
+view[0] += 1
+if os.path.exists("$D/stop"):
+    open(tessel.untracked("$D/written"), "w").close()
+    view[0] += "$2" == "twin"
+    while not os.path.exists(tessel.untracked("$D/edited")):
+        time.sleep(0.01)
+    raise RuntimeError("stop here")
+P
+"$PYTHON" - <<P &
+import mmap, os, time
+view = mmap.mmap(os.open("out", os.O_RDWR), 0)
+open("$D/mapped", "w").close()
+while os.path.exists("$D") and not os.path.exists("$D/written"):
+    time.sleep(0.01)
+if "$2" != "twin":
+    view[0] += 1
+open("$D/edited", "w").close()
+P
+await "$D/mapped"; stopped "$T" run s.py; wait
+timeout 60 "$T" run s.py; status=$?
+[ "$2" = twin ] && right=1 || right=2
+[ "$(cat out)" = $right ]; verdict $? "exit $status, out is $(cat out)"
