@@ -51,7 +51,7 @@ Hashing at publication would also catch an edit that keeps size and time, but wo
 
 At first that left out the files in a folder that the script moves in, and a file that is open as it moves (9 of 14 edits were undone).
 Now the observer walks the whole folder, at one `statx` an entry; that was not timed.
-A write through a mapping or stream from before the move looks like a stranger's, so the resume asks.
+A write through a mapping from before the move looks like a stranger's, so the resume asks.
 Excusing it would excuse the stranger's too.
 
 One such test failed once in ten runs. Its edit fell in the same tick as the run's end, and an edited file is left out of the seal. So its
@@ -64,11 +64,13 @@ The same happened, with no move, to any file that was still open, or had ever be
 | --- | --- |
 | Ask about all those files | Stops each resume of a script that calls `np.save`. |
 | Ask the kernel, by a lease, whether a writer is left | NFS grants none. |
-| **Count streams and mappings, and take size and time as the last one goes** | Chosen: `intercept/outlets.c`. One that is missed makes the resume ask. |
+| Take size and time as the last stream closes | Built first. It missed an edit while one is open. |
+| **See each write, and count mappings** | Chosen. One that is missed makes the resume ask. |
 
-Size and time are also taken after each seen write, at one more `statx`. On a network file system only the size is, since asking for the
-time would flush each write. A file's rows no longer count as exact if a stranger did more than add to them, as far as its size and the job's last
-32 bytes show. A checksum of the job's rows would show the rest. [What is left](limits/edits-of-mapped-files.md) while a stream or mapping is open.
+Size and time are now taken after each write, and as a file's last mapping goes (`intercept/outlets.c`). A stream's writes are seen through libc's
+table of jumps, and a static program's by the tracer. `aio_write` is waited for. That is two more `statx` a write, and on NFS a flush, which was not
+timed there. Taking only the size would miss an edit that keeps it. Others' rows excuse a new size and time, so the job's own now have a checksum.
+An edit [while the file is mapped](limits/edits-of-mapped-files.md) is left.
 
 ## Databases
 

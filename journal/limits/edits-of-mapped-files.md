@@ -5,17 +5,13 @@ Another process mapped the file before the run began. While the run is alive, 1 
 
 | Argument | Who adds it | The right resume | Tessel's |
 | --- | --- | --- | --- |
-| None | The other process | Asks, and leaves 2 | Gives 1, saves the 2, and says where |
+| None | The other process | Asks, and leaves 2 | Gives 1, saves the 2, and says that it could not tell |
 | `twin` | The script, as with any `np.memmap` | Gives 1 | Gives 1, with the same notice |
 
 In both, the same processes have the same mappings, and the file goes through the same bytes. A store makes no system call.
-The resume says that it could not tell only if the run was killed with the file still mapped. An exception unmaps it first.
 
 | Rule | What it does to the twin |
 | --- | --- |
 | Ask about each file that changed while it was mapped | Refuses the resume of any script that writes an `np.memmap`. |
 | Ask if another process has the file open | Refuses the twin, whose neighbour writes nothing. It cannot see another machine's processes. |
 | Trap each store | Costs a signal for each element written. |
-
-A C stream does make system calls, but from inside libc, past any hook. Only tracing every process of the job would show them. `inotify` would show
-that a local process opened the file, though not which, and nothing of another machine's. So the pair proves the limit for mappings, and not for streams.

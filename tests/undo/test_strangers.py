@@ -3,12 +3,12 @@
 import os
 import signal
 import sqlite3
+import subprocess
 import time
 from contextlib import closing
 
 import pytest
 
-from tessel.intercept import observer
 from tessel.undo import placeholder_for, survivors
 from tessel.undo.records import Head, Log
 from tests.support.commands import wait_until
@@ -441,6 +441,9 @@ def mapping():
 """
 WRITES = {
     "stream": "c.fclose(stream())",
+    "open stream": "c.fflush(stream())",
+    "print": 'c.dprintf(os.open("out", os.O_WRONLY | os.O_CREAT), b"ours")',
+    "array": 'import numpy; numpy.save(open("out", "wb"), numpy.arange(3))',
     "two streams": "first, second = stream(), stream(); c.fclose(first); c.fclose(second)",
     "renamed stream": 's = stream(b"draft"); os.rename("draft", "out"); c.fclose(s)',
     "mapping": 'with mapping() as view: view[:] = b"ours"',
@@ -457,6 +460,13 @@ WRITES = {
 }
 
 
+def mapped_notice(project):
+    return (
+        f"the stopped run had {project / 'out'} mapped into memory, so all changes in that time"
+        " count as that run's\n"
+    )
+
+
 @pytest.mark.parametrize("growth", [None, 0, 3], ids=["no edit", "same size", "longer"])
 @pytest.mark.parametrize("way", WRITES)
 def test_an_edit_is_known_however_the_job_wrote_the_file(project, way, growth):
@@ -468,19 +478,26 @@ def test_an_edit_is_known_however_the_job_wrote_the_file(project, way, growth):
     project.write(f"{WRITERS}{WRITES[way]}\nif not run.is_resumed: {PAUSE}")
     stop_after(project, edit if growth is not None else lambda: None)
     if growth is None:
-        assert not project.run().stderr
+        assert project.run().stderr == mapped_notice(project) * ("mapping" in way)
     else:
         assert "out, and so has someone else" in project.refusal()
 
 
 def test_an_edit_is_known_after_a_program_that_nobody_waits_for(project):
     def edit():
-        folder, paths = str(project.runs()[-1]), [str(project / "out")]
-        wait_until(lambda: not observer.out_of_sight(folder, paths), "an inspection")
+        inspection = project.runs()[-1] / "inspection"
+        for _ in range(2):  # The first may have begun before the program ended.
+            inspection.unlink(missing_ok=True)
+            wait_until(inspection.exists, "an inspection")
         project.write(out="mine, and longer")
 
-    program = 'p = subprocess.Popen("exec echo ours > out", shell=True, stderr=-1); p.stderr.read()'
-    project.write(f"{program}\nif not run.is_resumed: {PAUSE}")
+    program = """
+ends = os.pipe()
+if not os.fork():
+    (view := mapping())[:] = b"ours"; os._exit(0)
+os.close(ends[1]); os.read(ends[0], 1)
+"""
+    project.write(f"{WRITERS}{program}if not run.is_resumed: {PAUSE}")
     stop_after(project, edit)
     assert "out, and so has someone else" in project.refusal()
 
@@ -505,14 +522,58 @@ list(ThreadPoolExecutor(4).map(write, range(500)))
 """
     project.write(WRITERS + script)
     project.stop()
-    assert not project.run().stderr
+    assert project.run().stderr == mapped_notice(project)
 
 
-@pytest.mark.parametrize("script", ["c.fflush(stream())", '(view := mapping())[:] = b"ours"'])
-def test_a_resume_names_the_files_that_were_out_of_sight_to_the_end(project, script):
-    project.write(f"{WRITERS}{script}; stop()")
+@pytest.mark.parametrize("end", ["stop()", "view.close()"])
+def test_a_resume_names_the_files_that_were_mapped(project, end):
+    project.write(f'{WRITERS}(view := mapping())[:] = b"ours"; {end}')
     project.stop()
-    assert f"still had {project / 'out'} in a C stream or a mapping" in project.run().stderr
+    assert project.run().stderr == mapped_notice(project)
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_an_edit_is_known_while_a_static_program_has_the_file_open(project, is_edited):
+    source = """#include <fcntl.h>
+    #include <sys/mman.h>
+    #include <unistd.h>
+    int main(void) {
+        int file = open("out", O_RDWR | O_CREAT, 0666);
+        write(file, "ours", 4);
+        char *view = mmap(0, 4, PROT_WRITE, MAP_SHARED, file, 0);
+        *view = 'O';
+        munmap(view, 4);
+        write(file, "more", 4); write(1, "\\n", 1); read(0, &file, 1);
+    }"""
+    command = ["cc", "-static", "-w", "-xc", "-", "-o", project.top / "program"]
+    subprocess.run(command, input=source, text=True, check=True)
+    project.write('if not run.is_resumed: subprocess.run("../program", check=True)')
+    stop_after(project, lambda: is_edited and project.write(out="mine"))
+    if is_edited:
+        assert "out, and so has someone else" in project.refusal()
+    else:
+        project.run()
+
+
+@pytest.mark.parametrize("more", ["", ROW.format("last")], ids=["at the end", "between rows"])
+@pytest.mark.parametrize("place", [None, 0, 5], ids=["no edit", "head", "row"])
+def test_added_rows_hide_no_edit_of_the_jobs(project, place, more):
+    def edit():
+        if place is not None:
+            with open(project / "rows", "r+b") as file:
+                os.pwrite(file.fileno(), b"edit", place)
+        append(project / "rows", "theirs\n")
+
+    script = """
+Path("rows").write_text("head\\n")
+os.writev(os.open("rows", os.O_WRONLY | os.O_APPEND), [b"ours\\n" * 10] * 2)
+"""
+    project.write(f"{script}if not run.is_resumed: {PAUSE}{more}")
+    stop_after(project, edit)
+    if place is None:
+        project.run()
+    else:
+        assert "rows, and so has someone else" in project.refusal()
 
 
 def test_a_name_that_the_job_made_and_removed_is_free_for_others(project):

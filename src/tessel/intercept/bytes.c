@@ -4,13 +4,11 @@
 #include "observer.h"
 
 #include <linux/fs.h>
-#include <linux/magic.h>
 #include <sys/mman.h>
-#include <sys/statfs.h>
 #include <sys/uio.h>
 
 /* A mapping can change any of its bytes, and a script may make one between each two calls. */
-enum { UNSEEN_STEP_BYTES = 1 << 26, TAIL_BYTES = 32 };
+enum { UNSEEN_STEP_BYTES = 1 << 26, TAIL_BYTES = 32, MOST_SUMMED_BYTES = 1 << 24 };
 
 /* A file as it was at a stamp. */
 typedef struct {
@@ -135,13 +133,14 @@ static __attribute__((noinline)) Inode *adopt(int file, const struct statx *stat
 }
 
 /* Returns the file, with the lock, if a change through this descriptor is the log's concern. */
-static Inode *enter(int file, int *flags, struct statx *status) {
-    if (file < 0 || describe(file, "", AT_STATX_DONT_SYNC, status) || !S_ISREG(status->stx_mode) ||
+static Inode *enter(int file, int *flags) {
+    struct statx status;
+    if (file < 0 || describe(file, "", AT_STATX_DONT_SYNC, &status) || !S_ISREG(status.stx_mode) ||
         !take_log_lock())
         return NULL;
-    Inode *inode = find_inode(status);
-    if (status->stx_nlink && (!inode || inode->rules != shared->rules))
-        inode = adopt(file, status);
+    Inode *inode = find_inode(&status);
+    if (status.stx_nlink && (!inode || inode->rules != shared->rules))
+        inode = adopt(file, &status);
     if (inode && (inode->is_tracked || inode->item[LOG]) && !inode->is_output) {
         *flags = subject ? *flags : RAW(fcntl, file, F_GETFL);
         if (*flags & O_ACCMODE)
@@ -161,6 +160,19 @@ static void keep_in_all(Inode *inode, int file, long start, long end) {
     descriptor_link(file, link);
     EACH_UNDO_LOG(log)
         keep_bytes(log, inode, link, start, end);
+}
+
+static bool is_settled(const Inode *inode, const struct statx *status) {
+    return !inode->outlets && !inode->writers && !(inode->is_known && inode->size != (long)status->stx_size);
+}
+
+/* Of a file that is still open. NFS flushes it for this, since its server gives the time. */
+static void remember_so_far(int file) {
+    struct statx status;
+    Inode *inode = describe(file, "", 0, &status) ? NULL : find_inode(&status);
+    if (!inode || inode->is_output || !is_settled(inode, &status))
+        return;
+    remember_content(inode, &status);
 }
 
 /* Appends. */
@@ -186,10 +198,50 @@ bool has_only_grown(const Inode *inode, const char *path, long size) {
     return size > inode->size && tail.appends && tail.appends->record >= 0 && apart(has_same_tail, &tail) > 0;
 }
 
-static __attribute__((noinline)) void start_rows(Appends *appends, int file, long size) {
+/* Adds to the checksum of the job's bytes in a file. */
+static void add_to_rows(Record *rows, const void *data, long size) {
+    enum { PRIME = 65521, RUN = 1 << 20 };
+    uint64_t low = rows->b & 0xffff, high = rows->b >> 16;
+    long count = rows->c;
+    if (count < 0)
+        return;
+    for (long at = 0; at < size; low %= PRIME, high %= PRIME)
+        for (long stop = at + RUN < size ? at + RUN : size; at < stop; at++)
+            high += low += ((const unsigned char *)data)[at];
+    rows->c = -1; /* This process may be killed. */
+    __atomic_store_n(&rows->b, high << 16 | low, __ATOMIC_RELEASE);
+    __atomic_store_n(&rows->c, count + size, __ATOMIC_RELEASE);
+}
+
+/* What the job wrote before its first append, such as a table's head. */
+typedef struct {
+    const char *path;
+    Record *rows;
+    long start, end;
+} Opening;
+
+static long add_opening(void *context) {
+    Opening *opening = context;
+    char block[4096];
+    int file = RAW(openat, AT_FDCWD, opening->path, O_RDONLY | O_CLOEXEC);
+    for (long size; opening->start < opening->end && (size = RAW(pread64, file, block, sizeof block, opening->start)) > 0;
+         opening->start += size)
+        add_to_rows(opening->rows, block, size < opening->end - opening->start ? size : opening->end - opening->start);
+    return RAW(close, file);
+}
+
+static __attribute__((noinline)) void start_rows(Appends *appends, const Inode *inode, int file, long size) {
     Site site;
-    if (!find_site(&site, file, NULL, NO_FOLLOW))
-        appends->record = offset_of(add_record(LOG, ROWS, site.path, (Facts){site.self.stx_ino, size}));
+    if (find_site(&site, file, NULL, NO_FOLLOW))
+        return;
+    const Size *old = find_slot((Key){SIZE, inode->serial, LOG});
+    long start = old ? old->size : 0;
+    Record *rows = add_record(LOG, ROWS, site.path, (Facts){site.self.stx_ino, size});
+    appends->record = offset_of(rows);
+    if (size > start && size - start <= MOST_SUMMED_BYTES)
+        apart(add_opening, &(Opening){site.path, rows, start, size});
+    if (rows->c < size - start)
+        rows->c = -1; /* If others add rows too, a resume asks. */
 }
 
 /* The lock is kept, so what the file gains besides this call's bytes is someone else's. */
@@ -198,7 +250,7 @@ static void before_append(Call *call, long size) {
     Inode *inode = call->inode;
     Appends *appends = SLOT(Appends, APPENDS, inode->serial);
     int mask = STATX_SIZE | STATX_INO | (inode->time ? STATX_MTIME : 0); /* NFS flushes for that. */
-    RAW(statx, call->at, "", AT_EMPTY_PATH, mask, &status);
+    RAW(statx, call->at, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, mask, &status);
     for (int waits = 0; waits < 100 && has_changed(inode, &status) && (long)status.stx_size == inode->size; waits++) {
         RAW(nanosleep, (&(struct timespec){0, 1000000}), NULL); /* Another's append sets the time first. */
         RAW(statx, call->at, "", AT_EMPTY_PATH, mask, &status);
@@ -214,7 +266,7 @@ static void before_append(Call *call, long size) {
     }
     keep_in_all(inode, call->at, 0, 0);
     if (!appends->record && !inode->writers)
-        start_rows(appends, call->at, end);
+        start_rows(appends, inode, call->at, end);
     Record *rows = appends->record > 0 ? record_at(appends->record) : NULL;
     if (rows)
         rows->a = sum(end, size);
@@ -237,13 +289,16 @@ static void after_append(Call *call, long written) {
     inode->is_known = inode->is_dirty = true;
     if (rows)
         rows->a = inode->size;
+    const struct iovec whole = {(void *)call->data, written}, *part = call->data ? &whole : call->parts;
+    for (long left = written; rows && left > 0; left -= part++->iov_len)
+        add_to_rows(rows, part->iov_base, (long)part->iov_len < left ? (long)part->iov_len : left);
     appends->tail_bytes = !call->data ? 0 : written < TAIL_BYTES ? written : TAIL_BYTES;
     memcpy(appends->tail, call->data + written - appends->tail_bytes, appends->tail_bytes);
 }
 
 /* Writes that are not seen one by one. */
 
-static __attribute__((noinline)) Outlet *go_blind(Inode *inode, const char *source, long handle) {
+static __attribute__((noinline)) Outlet *go_blind(Inode *inode, const char *source, long address) {
     Site site;
     bool is_found = find_file(&site, LOG, inode, source);
     if (is_found)
@@ -252,7 +307,7 @@ static __attribute__((noinline)) Outlet *go_blind(Inode *inode, const char *sour
         *site.path = 0, is_found = !describe(AT_FDCWD, source, 0, &site.self);
     lose_sight(inode);
     SLOT(Appends, APPENDS, inode->serial)->record = -1;
-    return is_found ? add_outlet(&site, handle) : NULL;
+    return is_found ? add_outlet(&site, address) : NULL;
 }
 
 static void keep_unseen(Inode *inode, const char *source, long start, long end, long steps_start) {
@@ -269,11 +324,12 @@ static void keep_unseen(Inode *inode, const char *source, long start, long end, 
 
 static void expect_range(int file, int flags, long start, long size, bool may_go_back) {
     char link[64];
-    Inode *inode = enter(file, &flags, &(struct statx){0});
+    Inode *inode = enter(file, &flags);
     if (!inode)
         return;
+    if (!inode->is_known)
+        remember_so_far(file);
     descriptor_link(file, link);
-    go_blind(inode, link, file);
     if (flags & O_APPEND)
         keep_unseen(inode, link, 0, 0, 0);
     else
@@ -340,13 +396,30 @@ static long offset_of_call(const FileCall *kind, const long with[6]) {
     return !kind->offset ? -1 : kind->action != COPIES ? given : given ? *(long *)given : -1;
 }
 
+static void before_change(Inode *inode, int file) {
+    struct statx status;
+    if (inode->is_known && !describe(file, "", AT_STATX_FORCE_SYNC, &status) && has_changed(inode, &status))
+        check_descriptor(file);
+    lose_sight(inode);
+}
+
+void before_expected_write(Call *call, int file) {
+    int flags = O_RDWR;
+    if (!(call->inode = enter(call->at = file, &flags)))
+        return;
+    before_change(call->inode, file);
+    SLOT(Appends, APPENDS, call->inode->serial)->record = -1;
+    __atomic_add_fetch(&call->inode->writers, 1, __ATOMIC_ACQ_REL);
+    call->ending = ENDS_WRITE;
+    give_log_lock();
+}
+
 int before_write(Call *call, const FileCall *kind, const long with[6]) {
     int flags = O_RDWR;
     if (kind->action == MAPS && !(with[2] & PROT_WRITE && with[3] & MAP_SHARED && !(with[3] & MAP_ANONYMOUS)))
         return 0;
     note_write(with[kind->file]);
-    struct statx status;
-    Inode *inode = enter(call->at = with[kind->file], &flags, &status);
+    Inode *inode = enter(call->at = with[kind->file], &flags);
     if (!inode)
         return 0;
     call->holds_lock = call->is_tracked = true;
@@ -364,11 +437,10 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
         flags |= O_APPEND;
     if (flags & O_APPEND && kind->action <= WRITES_PARTS && start < 0) {
         call->data = kind->action == WRITES ? (char *)with[1] : NULL;
+        call->parts = (struct iovec *)with[1];
         return before_append(call, size), 0;
     }
-    if (inode->is_known && (!inode->is_dirty || has_changed(inode, &status)))
-        check_descriptor(call->at);
-    lose_sight(inode);
+    before_change(inode, call->at);
     if (kind->action == TRUNCATES || (kind->action == ALLOCATES && with[1] & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE)))
         size = LONG_MAX;
     else if (kind->action == ALLOCATES ? !(with[1] & ~FALLOC_FL_KEEP_SIZE) : flags & O_APPEND)
@@ -399,32 +471,6 @@ int before_cloning(Call *call, const long with[6]) {
     return before_write(call, find_file_call(SYS_pwrite64), (long[6]){with[0], 0, size, range.dest_offset});
 }
 
-/* Whether a write's time is final at once. A server gives its own, when the bytes reach it. */
-static bool dates_at_once(int file, const struct statx *status) {
-    enum { ZFS_MAGIC = 0x2fc12fc1, XFS_MAGIC = 0x58465342 };
-    struct statfs system;
-    uint32_t *kind = SLOT(uint32_t, DEVICE, status->stx_dev_major, status->stx_dev_minor);
-    if (!*kind && !RAW(fstatfs, file, &system))
-        *kind = system.f_type;
-    return *kind == EXT4_SUPER_MAGIC || *kind == XFS_MAGIC || *kind == BTRFS_SUPER_MAGIC || *kind == ZFS_MAGIC ||
-           *kind == F2FS_SUPER_MAGIC || *kind == TMPFS_MAGIC || *kind == OVERLAYFS_SUPER_MAGIC;
-}
-
-static bool is_settled(const Inode *inode, const struct statx *status) {
-    return !inode->outlets && !inode->writers && !(inode->is_known && inode->size != (long)status->stx_size);
-}
-
-/* Of a file that is still open. Its closing takes the time again. */
-static void remember_so_far(int file) {
-    struct statx status;
-    Inode *inode = subject || describe(file, "", AT_STATX_DONT_SYNC, &status) ? NULL : find_inode(&status);
-    if (!inode || inode->is_output || !is_settled(inode, &status))
-        return;
-    remember_content(inode, &status);
-    inode->time *= dates_at_once(file, &status);
-    inode->is_dirty = true;
-}
-
 /* Or after an opening that leaves the file empty. */
 void after_truncation(int at, const char *path) {
     struct statx status;
@@ -451,11 +497,9 @@ void after_write(Call *call, long result) {
 void before_close(int file) {
     int flags = 0;
     struct statx status;
-    Inode *inode = enter(file, &flags, &status);
+    Inode *inode = enter(file, &flags);
     if (!inode)
         return;
-    if (inode->outlets)
-        end_outlets(file, 1);
     if (inode->is_dirty && !describe(file, "", 0, &status) && is_settled(inode, &status) && !has_changed(inode, &status))
         remember_content(inode, &status);
     give_log_lock();

@@ -115,8 +115,6 @@ static FILE *open_stream(const char *path, const char *mode, FILE *old) {
                  ? stream->_fileno
                  : -1,
              openat, AT_FDCWD, place.path, flags);
-    if (stream && old)
-        end_stream(stream->_fileno);
     if (!stream)
         check_path(place.path);
     else if (flags & O_ACCMODE)

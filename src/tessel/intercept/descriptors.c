@@ -213,8 +213,6 @@ FILE *fdopen(int file, const char *mode) {
 
 /* libc's own streams write to the standard descriptors. */
 static int copied(int result) {
-    if (result >= 0)
-        end_stream(result);
     if (result == STDOUT_FILENO || result == STDERR_FILENO)
         expect_unseen_writes(result, false);
     return result;
@@ -227,21 +225,44 @@ int dup2(int file, int copy) {
 }
 
 /* So do its threads for asynchronous output. */
-static void expect_request(const struct aiocb *request) {
-    if (is_observed())
-        expect_unseen_range(request->aio_fildes, request->aio_offset, request->aio_nbytes);
+static void expect_request(Call *call, const struct aiocb *request) {
+    if (!is_observed())
+        return;
+    expect_unseen_range(request->aio_fildes, request->aio_offset, request->aio_nbytes);
+    const struct sigevent *event = &request->aio_sigevent;
+    /* A handler may free the request, so then it is not waited for, and a resume may ask. */
+    if (event->sigev_notify == SIGEV_NONE || (event->sigev_notify == SIGEV_SIGNAL && !event->sigev_signo))
+        before_expected_write(call, request->aio_fildes);
+}
+
+static void await_request(Call *call, const struct aiocb *request, int result) {
+    if (call->ending != ENDS_WRITE)
+        return;
+    while (!result && NEXT(aio_suspend)(&request, 1, NULL) && errno == EINTR) {}
+    end_call(call, 0);
 }
 
 int aio_write(struct aiocb *request) {
-    expect_request(request);
-    return NEXT(aio_write)(request);
+    Call call = {0};
+    expect_request(&call, request);
+    int result = NEXT(aio_write)(request);
+    await_request(&call, request, result);
+    return result;
 }
 ALIAS(aio_write64, aio_write);
 
 int lio_listio(int mode, struct aiocb *const requests[], int count, struct sigevent *event) {
+    Call *calls = calloc(count > 0 ? count : 1, sizeof *calls);
+    if (!calls)
+        return fail(EAGAIN);
+    bool notifies = mode != LIO_WAIT && event && event->sigev_notify != SIGEV_NONE;
     for (int at = 0; at < count; at++)
         if (requests[at] && requests[at]->aio_lio_opcode == LIO_WRITE)
-            expect_request(requests[at]);
-    return NEXT_OF_VERSION(lio_listio, "GLIBC_2.4")(mode, requests, count, event);
+            expect_request(&calls[at], requests[at]);
+    int result = NEXT_OF_VERSION(lio_listio, "GLIBC_2.4")(mode, requests, count, event);
+    for (int at = 0; at < count; at++)
+        await_request(&calls[at], notifies ? NULL : requests[at], result || notifies);
+    free(calls);
+    return result;
 }
 ALIAS(lio_listio64, lio_listio);

@@ -164,10 +164,7 @@ int fclose(FILE *stream) {
     if (is_ours)
         check_stream(stream);
     excuse_if_unread(stream);
-    long closing = (long)&is_ours; /* Another thread may get its descriptor's number at once. */
-    remap_outlets(stream->_fileno, 1, closing);
     int result = NEXT(fclose)(stream);
-    end_stream(closing);
     if (result && is_ours && is_disk_error(errno))
         note_fault(errno);
     return result;
@@ -183,12 +180,12 @@ static int checked_print(int file, int result) {
 
 int vdprintf(int file, const char *format, va_list rest) {
     expect_unseen_writes(file, false);
-    return checked_print(file, NEXT(vdprintf)(file, format, rest));
+    return checked_print(file, OBSERVED(NEXT(vdprintf)(file, format, rest), expected_write, file));
 }
 
 int __vdprintf_chk(int file, int level, const char *format, va_list rest) {
     expect_unseen_writes(file, false);
-    return checked_print(file, NEXT(__vdprintf_chk)(file, level, format, rest));
+    return checked_print(file, OBSERVED(NEXT(__vdprintf_chk)(file, level, format, rest), expected_write, file));
 }
 
 int __dprintf_chk(int file, int level, const char *format, ...) {

@@ -195,6 +195,29 @@ int redirect_libc(void) {
     return failure;
 }
 
+/* libc's streams write by no symbol, but by a pointer in one of two tables. */
+ssize_t _IO_file_write(FILE *stream, const void *data, ssize_t size);
+extern uintptr_t _IO_file_jumps[], _IO_wfile_jumps[];
+enum { WRITE_JUMP = 15 };
+
+static ssize_t write_stream(FILE *stream, const void *data, ssize_t size) {
+    return OBSERVED(_IO_file_write(stream, data, size), expected_write, stream->_fileno);
+}
+
+static int redirect_jump(struct dl_phdr_info *info, size_t size, void *slot) {
+    Library libc;
+    if (is_libc_around(info, size, slot) && *(uintptr_t *)slot == (uintptr_t)_IO_file_write &&
+        read_library(&libc, info))
+        store(&libc, slot, (uintptr_t)write_stream);
+    return 0;
+}
+
+/* If this fails, their writes pass for a stranger's, and a resume asks. */
+void redirect_streams(void) {
+    dl_iterate_phdr(redirect_jump, _IO_file_jumps + WRITE_JUMP);
+    dl_iterate_phdr(redirect_jump, _IO_wfile_jumps + WRITE_JUMP);
+}
+
 /* See `looked_up.py`. */
 int tessel_redirect_pointer(uintptr_t *slot) {
     return moved(*slot) != *slot && (*slot = moved(*slot));

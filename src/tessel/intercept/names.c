@@ -570,7 +570,7 @@ static Inode *welcome(Call *call, const struct statx *status) {
     }
     if (call->is_birth && S_ISDIR(status->stx_mode) && *shared->last_folder.path)
         shared->last_folder.inode = status->stx_ino;
-    if (call->moves_file_in) /* If it has a mapping or stream from there, a resume may ask. */
+    if (call->moves_file_in) /* If it has a mapping from there, a resume may ask. */
         remember_content(inode, status);
     inode->is_tracked = true;
     inode->rules = shared->rules;

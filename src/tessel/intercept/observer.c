@@ -72,6 +72,8 @@ static int before_file_call(Call *call, const FileCall *kind, const long with[6]
         before_close(with[0]);
     else if (kind->action == DESCRIBES)
         return before_describing(call, with[0], NULL, NO_FOLLOW);
+    else if (subject && kind->action <= COPIES)
+        before_expected_write(call, with[kind->file]);
     else if (kind->action != SYNCS)
         return before_write(call, kind, with);
     return 0;
@@ -93,6 +95,8 @@ int begin_call(Call *call, long number, const long with[6]) {
         note_look(with[0], ".", LISTS);
     } else if (number == SYS_opendir) {
         note_look(call->wanted.at = with[0], call->wanted.path = (char *)with[1], LISTS);
+    } else if (number == SYS_expected_write) {
+        before_expected_write(call, with[0]);
     } else if (number == SYS_ioctl) {
         result = before_cloning(call, with);
     } else if (number == SYS_connect) {
@@ -206,6 +210,7 @@ void join_log(const char *address) {
                 program_invocation_short_name, rest + 1, strerror(failure));
         _exit(126);
     }
+    redirect_streams();
     expect_unseen_writes(STDOUT_FILENO, false);
     expect_unseen_writes(STDERR_FILENO, false);
     errno = error;
@@ -235,6 +240,7 @@ int tessel_log_attach(const char *run, const char *library) {
     int error = join_process(library);
     if (error)
         return error;
+    redirect_streams();
     static bool minds_forks;
     minds_forks = minds_forks || !pthread_atfork(NULL, NULL, leave_if_paused);
     own_call = 0;

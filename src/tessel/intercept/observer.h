@@ -66,7 +66,8 @@ enum {
     OLD_SIZE = 's',     /* Size, time; the item for its blocks. */
     OLD_BLOCKS = 'b',   /* Offset, length; the item, which has them at that offset. */
     ATTRIBUTES = 'p',   /* Mode, time, user << 32 | group; lines of NAME=HEX. */
-    ROWS = 'r',         /* The end of the job's last append, kept up to date, or -1. */
+    ROWS = 'r',         /* The end of the job's last append, or -1; the Adler-32, from 0, of its first
+                         * `c` bytes there, if that is not -1. All are kept up to date. */
     THEIR_ROWS = 't',   /* Start, end. */
     THEIR_CHANGE = 'f', /* Whether the file is new, -, whether they removed or replaced it. */
     GONE = 'g',         /* Something new loses this name. */
@@ -99,7 +100,7 @@ typedef struct {
     int outlets;     /* With any, the job may write it unseen. See `outlets.c`. */
     bool is_tracked;
     bool is_output; /* The script's standard output or error. */
-    bool is_known, is_dirty;
+    bool is_known, is_dirty, was_mapped;
     bool is_spared; /* It is a recorded call's output, and is kept if it loses its name. */
     bool is_moved_in; /* It is a folder from an untracked place, whose entries are all known. */
 } Inode;
@@ -146,6 +147,7 @@ typedef struct {
     Name *taken, *vacated;
     Inode *inode, *dropped; /* The one that it writes, and one that loses its last name. */
     const char *data;       /* What it appends, if that is in one piece. */
+    const struct iovec *parts; /* Otherwise. */
     Outlet *outlet;         /* The mapping that it makes. */
     struct {
         size_t old_length;
@@ -192,6 +194,8 @@ typedef struct {
 
 /* For `OBSERVED`: a folder is opened, by descriptor and path, in order to be listed. */
 #define SYS_opendir (-2)
+/* A write through a descriptor, for which the old bytes were kept ahead. See `expect_range`. */
+#define SYS_expected_write (-3)
 
 #define THREADS_OWN __thread __attribute__((tls_model("initial-exec")))
 #define LOG_VARIABLE "TESSEL_UNDO_LOG"
@@ -216,6 +220,7 @@ void set_library_path(const char *path);
 
 /* join.c */
 int redirect_libc(void);
+void redirect_streams(void);
 bool is_in_front(void *address);
 bool has_others_in_front(void);
 int join_process(const char *library);
@@ -241,7 +246,7 @@ Record *record_at(long offset);
 long offset_of(const Record *record);
 
 typedef enum {
-    INODE, NAME, SIZE, BLOCK, DESCRIBED, APPENDS, NOTE, LISTENER, RULE, COUNTER, SCANNED, DATE, OUTLET, DEVICE
+    INODE, NAME, SIZE, BLOCK, DESCRIBED, APPENDS, NOTE, LISTENER, RULE, COUNTER, SCANNED, DATE, OUTLET
 } Topic;
 typedef struct {
     Topic topic;
@@ -319,6 +324,7 @@ void keep_bytes(Log log, Inode *inode, const char *source, long start, long end)
 void lose_sight(Inode *inode);
 void remember_content(Inode *inode, const struct statx *status);
 int before_write(Call *call, const FileCall *kind, const long with[6]);
+void before_expected_write(Call *call, int file);
 void after_write(Call *call, long result);
 void after_truncation(int at, const char *path);
 void before_close(int file);
@@ -329,14 +335,16 @@ void expect_unseen_range(int file, long start, long size);
 void expect_unseen_writes(int file, bool may_go_back);
 
 /* outlets.c. The first five need the lock. */
-Outlet *add_outlet(const Site *site, long handle);
+Outlet *add_outlet(const Site *site, long address);
 void after_mapping(Call *call, long address);
 bool has_outlets_at(const char *path);
 void move_outlets(size_t length, int at, const char *to);
 void end_outlets(long first, long count);
-void end_stream(long handle);
-void remap_outlets(long first, long count, long handle);
+void remap_outlets(long first, long count, long address);
 void after_programs_end(void);
+
+/* tracer.c */
+int process_of_subject(void);
 
 /* notes.c */
 bool is_kernels(const char *path);

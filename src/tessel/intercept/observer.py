@@ -15,7 +15,7 @@ How = Literal["a", "k", "r", "l", "w"]
 
 _library = loaded()
 _library.tessel_log_sight.restype = _library.tessel_log_next_step.restype = ctypes.c_long
-for _name in "is_joined", "look_on", "has_changed", "has_outlet", "makes_own_calls", "is_new":
+for _name in "is_joined", "look_on", "has_changed", "was_mapped", "makes_own_calls", "is_new":
     getattr(_library, f"tessel_log_{_name}").restype = ctypes.c_bool
 
 
@@ -172,10 +172,10 @@ def changed_by_others(run: str, paths: Iterable[str], *, or_added: bool = True) 
         return [path for path in paths if can_tell and has_changed(os.fsencode(path), or_added)]
 
 
-def out_of_sight(run: str, paths: Iterable[str]) -> list[str]:
-    """Return those that a run still has, or had to its end, in a C stream or a mapping."""
+def mapped(run: str, paths: Iterable[str]) -> list[str]:
+    """Return those that a run has had in a writable mapping."""
     with _looking_on(run) as can_tell:
-        return [p for p in paths if can_tell and _library.tessel_log_has_outlet(os.fsencode(p))]
+        return [p for p in paths if can_tell and _library.tessel_log_was_mapped(os.fsencode(p))]
 
 
 def note_ended_programs(run: str) -> None:

@@ -1,5 +1,5 @@
-/* An *outlet* is a way in which a process writes a file with no call that is seen, as through a C
- * stream or a mapping. When a file's last one has gone, any unseen change is a stranger's again.
+/* An *outlet* is a shared mapping, through which a process writes a file with no call. When a
+ * file's last one has gone, any unseen change is a stranger's again.
  *
  * A forked child's copy of one is not counted. If that outlasts its parent's, a resume may ask.
  */
@@ -9,7 +9,7 @@
 
 struct Outlet {
     pid_t process; /* With 0, this place is free. */
-    long handle;   /* A descriptor, or an address in a mapping. */
+    long address;  /* Any in it. */
     Key file;
     long serial;
     char path[PATH_MAX];
@@ -19,20 +19,23 @@ struct Outlet {
     for (long at_ = 0; at_ < shared->outlets; at_++)                                               \
         for (Outlet *each = find_slot((Key){OUTLET, at_}); each && each->process; each = NULL)
 
-Outlet *add_outlet(const Site *site, long handle) {
+static pid_t caller(void) { return subject ? process_of_subject() : RAW(getpid); }
+
+Outlet *add_outlet(const Site *site, long address) {
     Inode *inode = inode_of(&site->self);
-    pid_t process = subject ? subject : RAW(getpid);
+    pid_t process = caller();
     EACH_OUTLET(each)
-        if (each->process == process && each->handle == handle && each->serial == inode->serial)
+        if (each->process == process && each->address == address && each->serial == inode->serial)
             return each;
     long at = 0;
     while (at < shared->outlets && SLOT(Outlet, OUTLET, at)->process)
         at++;
     Outlet *outlet = SLOT(Outlet, OUTLET, at);
     shared->outlets += at == shared->outlets;
-    *outlet = (Outlet){0, handle, key_of(&site->self), inode->serial};
+    *outlet = (Outlet){0, address, key_of(&site->self), inode->serial};
     strcpy(outlet->path, site->path);
     inode->outlets++;
+    inode->was_mapped = true;
     outlet->process = process;
     return outlet;
 }
@@ -49,35 +52,25 @@ static void end_outlet(Outlet *outlet) {
 }
 
 void after_mapping(Call *call, long address) {
-    if (call->outlet && (call->outlet->handle = address) == -1)
+    if (call->outlet && (call->outlet->address = address) == -1)
         end_outlet(call->outlet);
 }
 
-static bool enter(void) { return is_observed() && shared->outlets && take_log_lock(); }
-
-/* This process has given up these handles. */
+/* This process has given up these addresses. */
 void end_outlets(long first, long count) {
-    pid_t process = RAW(getpid);
+    pid_t process = shared->outlets ? caller() : 0;
     EACH_OUTLET(each)
-        if (each->process == process && each->handle >= first && each->handle - first < count)
+        if (each->process == process && each->address >= first && each->address - first < count)
             end_outlet(each);
 }
 
-/* libc or the kernel has closed a descriptor. */
-void end_stream(long handle) {
-    if (!enter())
+void remap_outlets(long first, long count, long address) {
+    if (!take_log_lock())
         return;
-    end_outlets(handle, 1);
-    give_log_lock();
-}
-
-void remap_outlets(long first, long count, long handle) {
-    if (!enter())
-        return;
-    pid_t process = RAW(getpid);
+    pid_t process = caller();
     EACH_OUTLET(each)
-        if (each->process == process && each->handle >= first && each->handle - first < count)
-            each->handle = handle;
+        if (each->process == process && each->address >= first && each->address - first < count)
+            each->address = address;
     give_log_lock();
 }
 
@@ -123,12 +116,12 @@ void after_programs_end(void) {
         tessel_log_end_dead_outlets();
 }
 
-bool tessel_log_has_outlet(const char *path) {
+bool tessel_log_was_mapped(const char *path) {
     struct statx status;
     if (describe(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, &status) || !take_log_lock())
         return false;
     const Inode *inode = find_inode(&status);
-    bool has_any = inode && inode->outlets;
+    bool was_mapped = inode && inode->was_mapped;
     give_log_lock();
-    return has_any;
+    return was_mapped;
 }

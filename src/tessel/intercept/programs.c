@@ -287,13 +287,20 @@ int posix_spawnp(pid_t *child, const char *name, const posix_spawn_file_actions_
 static __thread const posix_spawn_file_actions_t *moving_actions;
 
 /* libc's child opens a file unseen, so it is made or emptied now. Returns the flags for the child. */
-static int open_ahead(const char *path, int flags, mode_t mode) {
+static int open_ahead(int target, const char *path, int flags, mode_t mode) {
     struct stat status;
     if (KERNEL(newfstatat, AT_FDCWD, path, &status, 0) == 0 && !S_ISREG(status.st_mode))
         return flags;
     int file = KERNEL(openat, AT_FDCWD, path, flags | O_CLOEXEC, mode);
     expect_unseen_writes(file, true);
     close(file);
+    /* The child empties it again. As it starts, it takes the times of its standard files. */
+    struct statx emptied;
+    if (flags & O_TRUNC && (target == STDOUT_FILENO || target == STDERR_FILENO) &&
+        !describe(AT_FDCWD, path, 0, &emptied) && take_log_lock()) {
+        lose_sight(inode_of(&emptied));
+        give_log_lock();
+    }
     return file < 0 ? flags : flags & ~O_EXCL;
 }
 
@@ -305,7 +312,7 @@ int posix_spawn_file_actions_addopen(posix_spawn_file_actions_t *actions, int fi
     if (is_observed() && actions == moving_actions && *path != '/')
         note_unseen(path, "it is opened for a program as that starts in another folder");
     else if (is_observed())
-        flags = open_ahead(path, flags, mode);
+        flags = open_ahead(file, path, flags, mode);
     return NEXT(posix_spawn_file_actions_addopen)(actions, file, place.path, flags, mode);
 }
 

@@ -133,7 +133,7 @@ static long fetch_path(long address, char *text) {
     return (long)text;
 }
 
-static int process_of_subject(void) {
+int process_of_subject(void) {
     char text[512] = "";
     int file = open_of_subject("status");
     KERNEL(read, file, text, sizeof text - 1);
@@ -392,6 +392,10 @@ static void after_observed_call(Thread *thread) {
         return;
     long result = RESULT(now);
     bool repeats = end_call(&thread->call, result < 0 ? fail(-result) : result);
+    if (NUMBER(thread->saved) == SYS_munmap && !result && take_log_lock()) {
+        end_outlets(ARGUMENT(thread->saved, 0), ARGUMENT(thread->saved, 1));
+        give_log_lock();
+    }
     if (NUMBER(thread->saved) == SYS_getdents64 && result > 0)
         repeats = !(RESULT(now) = hide_names(ARGUMENT(thread->saved, 1), result));
     if (repeats) {
@@ -456,12 +460,13 @@ bool stop_at_path_calls(void) {
         end = add_stop(add_stop(end, SYS_fstat), SYS_lseek);
         end = add_stop(add_stop(end, SYS_flock), SYS_fchown);
     }
+    if (is_observed())
+        end = add_stop(end, SYS_munmap);
     for (const PathCall *call = path_calls; call->number >= 0; call++)
         end = add_stop(end, call->number);
     /* A write then takes 35 microseconds, and not 3. But any of them may find the disk full. */
     for (const FileCall *call = file_calls; call->number >= 0; call++)
-        if (call->action == TRUNCATES || (is_viewing() && call->action <= SYNCS) ||
-            (is_observed() && (call->action == ALLOCATES || call->action == DESCRIBES)))
+        if (is_viewing() ? call->action <= SYNCS : call->action != SYNCS && call->action != CLOSES)
             end = add_stop(end, call->number);
     *end++ = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
     struct sock_fprog filter = {end - rules, rules};
@@ -474,6 +479,7 @@ bool stop_at_path_calls(void) {
 
 bool seize(pid_t program) { return false; }
 void trace(void) {}
+int process_of_subject(void) { return 0; }
 bool stop_at_path_calls(void) { return false; }
 
 #endif

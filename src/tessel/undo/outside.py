@@ -36,10 +36,10 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
             f"the last run's machine was lost, so all changes of {named(own)} until then count as"
             " that run's, and are undone"
         )
-    if streamed := [path for path in seal.unseen if not files.is_within(path, choice.kept_paths)]:
+    if mapped := [path for path in seal.mapped if not files.is_within(path, choice.kept_paths)]:
         notify(
-            f"the stopped run still had {named(streamed)} in a C stream or a mapping, so all"
-            " changes until it ended count as that run's"
+            f"the stopped run had {named(mapped)} mapped into memory, so all changes in that time"
+            " count as that run's"
         )
     unseen, remote, libraries = _unseen(records), _remote(records), _libraries(run, records)
     if writers := unseen + [each.other for each in remote if each.a] + libraries:

@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import zlib
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -40,6 +41,22 @@ class Appends:
 
     def is_exact(self, node: Node) -> bool:
         return self._end(node) >= 0
+
+    def may_be_edited(self, node: Node) -> bool:
+        """Whether others' rows, which excuse a new size and time, may hide an edit of the run's."""
+        if not (node.status and is_appended(node) and self.is_exact(node)):
+            return False
+        record, spans = node.size or node.rows, self.own(node)
+        assert record
+        latest, total = self._latest[record.inode], 0
+        if not self._theirs[record.inode] and node.status.st_size <= latest.a:
+            return False
+        left = latest.c
+        with suppress(OSError):
+            for start, stop in spans:
+                for chunk in files.read(node.now, start, min(stop, start + max(left, 0))):
+                    total, left = zlib.adler32(chunk, total), left - len(chunk)
+        return (total, left) != (latest.b, 0)
 
     def own(self, node: Node) -> list[Span]:
         """Return the run's rows. If some appends were unseen, that is all from its first on."""

@@ -60,7 +60,7 @@ class Seal:
     doubtful: list[str] = field(default_factory=list)  #: Their records may be lost, or never were.
     removed: list[str] = field(default_factory=list)  #: By a stranger, while the run was alive.
     edited: list[str] = field(default_factory=list)  #: Likewise.
-    unseen: list[str] = field(default_factory=list)  #: In a C stream or mapping to the end.
+    mapped: list[str] = field(default_factory=list)  #: For a while, their changes were unseen.
     vacant: list[str] = field(default_factory=list)  #: New names that it has removed again.
     is_late: bool = False
     is_by_times: bool = False  #: How the run had left each file was lost with its machine.
@@ -81,7 +81,7 @@ def load(run: LoggedRun) -> Seal | None:
 
     seal.paths = {now(path): Sealed(*each) for path, each in seal.paths.items()}
     seal.own_rows = {now(p): [rows.Rows(*r) for r in each] for p, each in seal.own_rows.items()}
-    for paths in seal.unchanged, seal.doubtful, seal.removed, seal.edited, seal.unseen, seal.vacant:
+    for paths in seal.unchanged, seal.doubtful, seal.removed, seal.edited, seal.mapped, seal.vacant:
         paths[:] = map(now, paths)
     return seal
 
@@ -142,7 +142,8 @@ def make(run: LoggedRun) -> Seal:
     if is_known and foreign:
         present = foreign.difference(seal.removed)
         seal.edited = observer.changed_by_others(run.folder, present, or_added=False)
-    edited = set(seal.edited)
+    seal.edited += [node.now for node in found if is_known and appends.may_be_edited(node)]
+    foreign.update(edited := set(seal.edited))
     seal.vacant = [e.path for e in records if e.kind == Kind.NEW and not files.exists(e.path)]
     for node, pairs in found.items():
         for path, status in pairs:
@@ -162,7 +163,7 @@ def make(run: LoggedRun) -> Seal:
             if node.now in seal.paths and node.size and has_original_bytes(node):
                 seal.unchanged.append(node.now)
     if is_known:
-        seal.unseen = observer.out_of_sight(run.folder, seal.contents().keys() - seal.unchanged)
+        seal.mapped = observer.mapped(run.folder, seal.contents().keys() - seal.unchanged)
     return seal
 
 

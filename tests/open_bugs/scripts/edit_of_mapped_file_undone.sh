@@ -1,8 +1,8 @@
 #: Wrong answers
-#: Someone else edits a file while the script or its program has it in a C stream or a mapping, or until a static program
-#: that opened it ends. If nobody waits for the program, that lasts to the next check, about a second more. The resume
-#: undoes the edit unasked, saves the file, and says where. Stop the run before you edit.
-#: Shows: (?s)an earlier content of.*FAULT: exit 0, out is 1
+#: Someone else edits a file while the script or its program has it in a writable mapping, as by `np.memmap`. If the program
+#: ends so, and nobody waits for it, that lasts until the next check. The resume undoes the edit unasked, saves the file,
+#: and says that it could not tell.
+#: Shows: (?s)out mapped into memory.*an earlier content of.*FAULT: exit 0, out is 1
 # See journal/limits/edits-of-mapped-files.md. With `twin`, the script makes the second change itself.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w; cd w; printf 0 > out

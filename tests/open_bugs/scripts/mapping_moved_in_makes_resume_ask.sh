@@ -1,6 +1,6 @@
 #: Correct scripts that are refused
-#: A resume, if the script moved a file in from an untracked place, and then wrote to it through a mapping or C stream
-#: that it had made there. Add `--undo`.
+#: A resume, if the script moved a file in from an untracked place, and then wrote to it through a mapping
+#: that it had made there. The same goes for a forked child whose parent has unmapped the file. Add `--undo`.
 #: Shows: (?s)FAULT: exit 1.*out, and so has someone else
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w && cd w
