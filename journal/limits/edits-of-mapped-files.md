@@ -15,3 +15,5 @@ In both, the same processes have the same mappings, and the file goes through th
 | Ask about each file that changed while it was mapped | Refuses the resume of any script that writes an `np.memmap`. |
 | Ask if another process has the file open | Refuses the twin, whose neighbour writes nothing. It cannot see another machine's processes. |
 | Trap each store | Costs a signal for each element written. |
+
+That proves it only for bytes that are mapped. A new size is asked about. An edit of the file's other bytes could be told by their checksum, and is not.

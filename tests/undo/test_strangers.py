@@ -526,6 +526,13 @@ list(ThreadPoolExecutor(4).map(write, range(500)))
 
 
 @pytest.mark.parametrize("end", ["stop()", "view.close()"])
+def test_a_new_size_of_a_mapped_file_is_known(project, end):
+    project.write(f'{WRITERS}(view := mapping())[:] = b"ours"\nif not run.is_resumed: {PAUSE}{end}')
+    stop_after(project, lambda: append(project / "out", "mine"))
+    assert "out, and so has someone else" in project.refusal()
+
+
+@pytest.mark.parametrize("end", ["stop()", "view.close()"])
 def test_a_resume_names_the_files_that_were_mapped(project, end):
     project.write(f'{WRITERS}(view := mapping())[:] = b"ours"; {end}')
     project.stop()

@@ -94,9 +94,9 @@ void remember_content(Inode *inode, const struct statx *status) {
 }
 
 static bool has_changed(const Inode *inode, const struct statx *status) {
-    return inode->is_known && !inode->outlets && !inode->writers &&
+    return inode->is_known && !inode->writers &&
            (inode->size != (long)status->stx_size ||
-            (inode->time && inode->time != nanoseconds_of(status->stx_mtime)));
+            (inode->time && !inode->outlets && inode->time != nanoseconds_of(status->stx_mtime)));
 }
 
 /* Than the job left in it. */
@@ -163,7 +163,7 @@ static void keep_in_all(Inode *inode, int file, long start, long end) {
 }
 
 static bool is_settled(const Inode *inode, const struct statx *status) {
-    return !inode->outlets && !inode->writers && !(inode->is_known && inode->size != (long)status->stx_size);
+    return !inode->writers && !(inode->is_known && inode->size != (long)status->stx_size);
 }
 
 /* Of a file that is still open. NFS flushes it for this, since its server gives the time. */
@@ -307,6 +307,8 @@ static __attribute__((noinline)) Outlet *go_blind(Inode *inode, const char *sour
         *site.path = 0, is_found = !describe(AT_FDCWD, source, 0, &site.self);
     lose_sight(inode);
     SLOT(Appends, APPENDS, inode->serial)->record = -1;
+    if (is_found && !inode->writers) /* A store leaves the size as it is. */
+        remember_content(inode, &site.self);
     return is_found ? add_outlet(&site, address) : NULL;
 }
 

@@ -45,7 +45,8 @@ static void end_outlet(Outlet *outlet) {
     Inode *inode = find_slot(outlet->file);
     outlet->process = 0;
     if (inode && inode->serial == outlet->serial && !--inode->outlets && !inode->writers &&
-        !describe(AT_FDCWD, outlet->path, 0, &status) && find_inode(&status) == inode)
+        !describe(AT_FDCWD, outlet->path, 0, &status) && find_inode(&status) == inode &&
+        !(inode->is_known && inode->size != (long)status.stx_size))
         remember_content(inode, &status);
     while (shared->outlets && !SLOT(Outlet, OUTLET, shared->outlets - 1)->process)
         shared->outlets--;

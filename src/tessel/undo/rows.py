@@ -47,7 +47,8 @@ class Appends:
         if not (node.status and is_appended(node) and self.is_exact(node)):
             return False
         record, spans = node.size or node.rows, self.own(node)
-        assert record
+        if not (record and node.has_inode(record)):  # New files move with no record.
+            return False
         latest, total = self._latest[record.inode], 0
         if not self._theirs[record.inode] and node.status.st_size <= latest.a:
             return False
