@@ -2,7 +2,7 @@
 #: Someone else edits a file, keeping its size, while the script or its program has any part of it in a writable mapping,
 #: as by `np.memmap`. If the program ends so, and nobody waits for it, that lasts until the next check. The resume undoes the edit unasked, saves the file,
 #: and says that it could not tell.
-#: Shows: (?s)out mapped into memory.*an earlier content of.*FAULT: exit 0, out is 1
+#: Shows: (?s)FAULT: exit 0, out is 1.*out mapped into memory.*an earlier content of
 # See journal/limits/edits-of-mapped-files.md. With `twin`, the script makes the second change itself.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w; cd w; printf 0 > out
