@@ -70,7 +70,10 @@ The same happened, with no move, to any file that was still open, or had ever be
 Size and time are now taken after each write, and as a file's last mapping goes (`intercept/outlets.c`). A stream's writes are seen through libc's
 table of jumps, and a static program's by the tracer. `aio_write` is waited for. That is two more `statx` a write, and on NFS a flush, which was not
 timed there. Taking only the size would miss an edit that keeps it. Others' rows excuse a new size and time, so the job's own now have a checksum.
-An edit [while the file is mapped](limits/edits-of-mapped-files.md) is left.
+An edit [of bytes that are mapped](limits/edits-of-mapped-files.md) is left.
+
+A process that died inside a write left its file unwatched for the rest of the run. Now the resume asks about it. Taking the file as it is when the death
+is noticed would excuse an edit in between. A run that is killed whole is not asked about, since any kill of a script that writes may land inside a write.
 
 ## Databases
 

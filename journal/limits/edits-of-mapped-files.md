@@ -16,4 +16,5 @@ In both, the same processes have the same mappings, and the file goes through th
 | Ask if another process has the file open | Refuses the twin, whose neighbour writes nothing. It cannot see another machine's processes. |
 | Trap each store | Costs a signal for each element written. |
 
-That proves it only for bytes that are mapped. A new size is asked about. An edit of the file's other bytes could be told by their checksum, and is not.
+That proves it only for bytes that are mapped. A new size is asked about. So is an edit of the file's other bytes, which have a checksum.
+Each mapping, unmapping and write of a partly mapped file reads those twice; that was not timed. Past 64 MiB at once, or 1 GiB in all, none are read and the resume asks.

@@ -532,6 +532,49 @@ def test_a_new_size_of_a_mapped_file_is_known(project, end):
     assert "out, and so has someone else" in project.refusal()
 
 
+PART = """
+file = os.open("out", os.O_RDWR | os.O_CREAT); os.ftruncate(file, {})
+(view := mmap.mmap(file, 4, offset=1 << 16))[:] = b"ours"
+"""
+
+
+@pytest.mark.parametrize(
+    "end", ["stop()", "view.close()", 'os.pwrite(file, b"1", 9)', "whole = mmap.mmap(file, 0)"]
+)
+@pytest.mark.parametrize("place", [None, 0, (1 << 16) + 4], ids=["no edit", "before", "after"])
+def test_an_edit_beside_the_mapped_bytes_is_known(project, place, end):
+    def edit():
+        with open(project / "out", "r+b") as file:
+            os.pwrite(file.fileno(), b"x", place)
+
+    project.write(f"{WRITERS}{PART.format(1 << 18)}if not run.is_resumed: {PAUSE}{end}")
+    stop_after(project, lambda: place is None or edit())
+    if place is None:
+        assert project.run().stderr == mapped_notice(project)
+    else:
+        assert "out, and so has someone else" in project.refusal()
+
+
+def test_too_much_beside_the_mapped_bytes_is_asked_about(project):
+    project.write(WRITERS + PART.format(65 << 20))
+    project.stop()
+    assert "out, and so has someone else" in project.refusal()
+
+
+def test_a_file_whose_writer_died_in_a_write_is_asked_about(project):
+    """The kernel sends SIGXFSZ from within the call."""
+    command = "exec > out; printf ours; exec dd if=/dev/zero bs=1 seek=1G count=1"
+    script = f"""
+import resource, signal
+limit = lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 29,) * 2)
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+assert subprocess.call({command!r}, shell=True, preexec_fn=limit) == -signal.SIGXFSZ
+"""
+    project.write(f"{script}if not run.is_resumed: {PAUSE}")
+    stop_after(project, lambda: project.write(out="mine"))
+    assert "out, and so has someone else" in project.refusal()
+
+
 @pytest.mark.parametrize("end", ["stop()", "view.close()"])
 def test_a_resume_names_the_files_that_were_mapped(project, end):
     project.write(f'{WRITERS}(view := mapping())[:] = b"ours"; {end}')

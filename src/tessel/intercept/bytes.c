@@ -89,20 +89,26 @@ void lose_sight(Inode *inode) {
 void remember_content(Inode *inode, const struct statx *status) {
     inode->size = status->stx_size;
     inode->time = nanoseconds_of(status->stx_mtime);
+    if (inode->outlets)
+        remember_unmapped(inode);
     inode->is_known = true;
     inode->is_dirty = false;
 }
 
-static bool has_changed(const Inode *inode, const struct statx *status) {
-    return inode->is_known && !inode->writers &&
-           (inode->size != (long)status->stx_size ||
-            (inode->time && !inode->outlets && inode->time != nanoseconds_of(status->stx_mtime)));
+bool is_changed(const Inode *inode, const struct statx *status) {
+    if (inode->is_doubted || !inode->is_known || inode->writers)
+        return inode->is_doubted;
+    if (inode->size != (long)status->stx_size)
+        return true;
+    if (inode->outlets)
+        return status->stx_nlink && has_other_unmapped(inode);
+    return inode->time && inode->time != nanoseconds_of(status->stx_mtime);
 }
 
 /* Than the job left in it. */
 bool has_other_content(const Site *site) {
     const Inode *inode = S_ISREG(site->self.stx_mode) ? find_inode(&site->self) : NULL;
-    return inode && has_changed(inode, &site->self);
+    return inode && is_changed(inode, &site->self);
 }
 
 /* Before the job changes a file again. */
@@ -111,7 +117,7 @@ void check_for_stranger(const Site *site) {
         return;
     Inode *inode = find_inode(&site->self);
     add_record(LOG, THEIR_CHANGE, site->path, (Facts){site->self.stx_ino, .a = inode->born[LOG]});
-    inode->is_known = false;
+    inode->is_known = inode->is_doubted = false;
     sync_log();
 }
 
@@ -142,6 +148,7 @@ static Inode *enter(int file, int *flags) {
     if (status.stx_nlink && (!inode || inode->rules != shared->rules))
         inode = adopt(file, &status);
     if (inode && (inode->is_tracked || inode->item[LOG]) && !inode->is_output) {
+        inode->key = key_of(&status);
         *flags = subject ? *flags : RAW(fcntl, file, F_GETFL);
         if (*flags & O_ACCMODE)
             return inode;
@@ -195,7 +202,7 @@ static long has_same_tail(void *context) {
 /* Whether a stranger has left the job's last append where it was, and added more. */
 bool has_only_grown(const Inode *inode, const char *path, long size) {
     Tail tail = {path, find_slot((Key){APPENDS, inode->serial}), inode->size};
-    return size > inode->size && tail.appends && tail.appends->record >= 0 && apart(has_same_tail, &tail) > 0;
+    return !inode->is_doubted && size > inode->size && tail.appends && tail.appends->record >= 0 && apart(has_same_tail, &tail) > 0;
 }
 
 /* Adds to the checksum of the job's bytes in a file. */
@@ -251,12 +258,12 @@ static void before_append(Call *call, long size) {
     Appends *appends = SLOT(Appends, APPENDS, inode->serial);
     int mask = STATX_SIZE | STATX_INO | (inode->time ? STATX_MTIME : 0); /* NFS flushes for that. */
     RAW(statx, call->at, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, mask, &status);
-    for (int waits = 0; waits < 100 && has_changed(inode, &status) && (long)status.stx_size == inode->size; waits++) {
+    for (int waits = 0; waits < 100 && is_changed(inode, &status) && (long)status.stx_size == inode->size; waits++) {
         RAW(nanosleep, (&(struct timespec){0, 1000000}), NULL); /* Another's append sets the time first. */
         RAW(statx, call->at, "", AT_EMPTY_PATH, mask, &status);
     }
     long end = status.stx_size;
-    if (has_changed(inode, &status)) {
+    if (is_changed(inode, &status)) {
         char link[64];
         descriptor_link(call->at, link);
         if (has_only_grown(inode, link, end))
@@ -272,6 +279,7 @@ static void before_append(Call *call, long size) {
         rows->a = sum(end, size);
     call->records[0] = rows;
     inode->size = end;
+    call->writing = add_writing(inode);
     inode->is_known = false; /* This process may be killed. */
     call->ending = ENDS_APPEND;
 }
@@ -298,7 +306,7 @@ static void after_append(Call *call, long written) {
 
 /* Writes that are not seen one by one. */
 
-static __attribute__((noinline)) Outlet *go_blind(Inode *inode, const char *source, long address) {
+static __attribute__((noinline)) Outlet *go_blind(Inode *inode, const char *source, long address, long start, long size) {
     Site site;
     bool is_found = find_file(&site, LOG, inode, source);
     if (is_found)
@@ -307,9 +315,10 @@ static __attribute__((noinline)) Outlet *go_blind(Inode *inode, const char *sour
         *site.path = 0, is_found = !describe(AT_FDCWD, source, 0, &site.self);
     lose_sight(inode);
     SLOT(Appends, APPENDS, inode->serial)->record = -1;
+    Outlet *outlet = is_found ? add_outlet(&site, address, start, size) : NULL;
     if (is_found && !inode->writers) /* A store leaves the size as it is. */
         remember_content(inode, &site.self);
-    return is_found ? add_outlet(&site, address) : NULL;
+    return outlet;
 }
 
 static void keep_unseen(Inode *inode, const char *source, long start, long end, long steps_start) {
@@ -375,7 +384,7 @@ void expect_mapped_writes(const char *path, long number, long address, long star
     bool is_kept = !is_named && record_at(HEAD_BYTES + head->length) &&
                    (path = item_with_inode(number)) && !find_site(&site, AT_FDCWD, path, FOLLOW);
     if ((is_named ? site.is_tracked : is_kept) && S_ISREG(site.self.stx_mode)) {
-        go_blind(inode_of(&site.self), site.path, address);
+        go_blind(inode_of(&site.self), site.path, address, start, size);
         keep_unseen(inode_of(&site.self), site.path, start, sum(start, size), start);
     }
     give_log_lock();
@@ -400,7 +409,7 @@ static long offset_of_call(const FileCall *kind, const long with[6]) {
 
 static void before_change(Inode *inode, int file) {
     struct statx status;
-    if (inode->is_known && !describe(file, "", AT_STATX_FORCE_SYNC, &status) && has_changed(inode, &status))
+    if (inode->is_known && !describe(file, "", AT_STATX_FORCE_SYNC, &status) && is_changed(inode, &status))
         check_descriptor(file);
     lose_sight(inode);
 }
@@ -409,6 +418,7 @@ void before_expected_write(Call *call, int file) {
     int flags = O_RDWR;
     if (!(call->inode = enter(call->at = file, &flags)))
         return;
+    call->writing = add_writing(call->inode);
     before_change(call->inode, file);
     SLOT(Appends, APPENDS, call->inode->serial)->record = -1;
     __atomic_add_fetch(&call->inode->writers, 1, __ATOMIC_ACQ_REL);
@@ -432,7 +442,7 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
     if (kind->action == MAPS) {
         char link[64];
         descriptor_link(call->at, link);
-        call->outlet = go_blind(inode, link, -1), call->ending = ENDS_MAPPING;
+        call->outlet = go_blind(inode, link, -1, start, size), call->ending = ENDS_MAPPING;
         return keep_unseen(inode, link, start, sum(start, size), start), 0;
     }
     if (kind->number == SYS_pwritev2 && with[kind->offset + 1] & RWF_APPEND)
@@ -442,6 +452,7 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
         call->parts = (struct iovec *)with[1];
         return before_append(call, size), 0;
     }
+    call->writing = add_writing(inode);
     before_change(inode, call->at);
     if (kind->action == TRUNCATES || (kind->action == ALLOCATES && with[1] & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE)))
         size = LONG_MAX;
@@ -491,6 +502,8 @@ void after_write(Call *call, long result) {
         __atomic_sub_fetch(&call->inode->writers, 1, __ATOMIC_ACQ_REL);
     if (is_logged) {
         remember_so_far(call->at);
+        if (call->writing)
+            call->writing->process = 0;
         give_log_lock();
     }
 }
@@ -502,7 +515,7 @@ void before_close(int file) {
     Inode *inode = enter(file, &flags);
     if (!inode)
         return;
-    if (inode->is_dirty && !describe(file, "", 0, &status) && is_settled(inode, &status) && !has_changed(inode, &status))
+    if (inode->is_dirty && !describe(file, "", 0, &status) && is_settled(inode, &status) && !is_changed(inode, &status))
         remember_content(inode, &status);
     give_log_lock();
 }

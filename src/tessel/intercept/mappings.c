@@ -83,7 +83,7 @@ void *mremap(void *address, size_t size, size_t new_size, int flags, ...) {
     long result = KERNEL(mremap, address, size, new_size, flags, wanted);
     if (may_be_shared && result != -1) {
         saw_shared_mapping(result, new_size);
-        remap_outlets((long)address, size, result);
+        remap_outlets((long)address, size, result, new_size);
     }
     return (void *)result;
 }

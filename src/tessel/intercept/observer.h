@@ -89,18 +89,29 @@ typedef struct {
     const char *other;
 } Facts;
 
+typedef enum {
+    INODE, NAME, SIZE, BLOCK, DESCRIBED, APPENDS, NOTE, LISTENER, RULE, COUNTER, SCANNED, DATE, OUTLET, WRITING
+} Topic;
+typedef struct {
+    Topic topic;
+    uint64_t a, b, c;
+} Key;
+
 /* What the table knows of a file or folder. A *stamp* stands for a log's mark. */
 typedef struct {
     long serial;     /* Unlike an inode's number, it is never used again. */
     long born[2];    /* Stamps. */
     long item[2];    /* The link that keeps it, once it has lost a name. */
     long size, time; /* As the job left it, if `is_known`. A time of 0 is not known. */
+    Key key;         /* Once it has been written through a descriptor. */
+    long unmapped_sum, summed_bytes; /* See `outlets.c`. */
     int rules;       /* The count of rules by which `is_tracked` was decided. */
     int writers;     /* Calls under way. */
     int outlets;     /* With any, the job may write it unseen. See `outlets.c`. */
     bool is_tracked;
     bool is_output; /* The script's standard output or error. */
     bool is_known, is_dirty, was_mapped;
+    bool is_doubted; /* A stranger may have changed it, and no record says so yet. */
     bool is_spared; /* It is a recorded call's output, and is kept if it loses its name. */
     bool is_moved_in; /* It is a folder from an untracked place, whose entries are all known. */
 } Inode;
@@ -122,6 +133,13 @@ typedef struct {
 } Site;
 
 typedef struct Outlet Outlet;
+
+/* A write that is under way. */
+typedef struct {
+    pid_t process; /* With 0, this place is free. */
+    Key file;
+    long serial, missed; /* The second in which its process was first found dead. */
+} Writing;
 
 /* A system call, from `begin_call` to `end_call`. */
 typedef struct {
@@ -148,6 +166,7 @@ typedef struct {
     Inode *inode, *dropped; /* The one that it writes, and one that loses its last name. */
     const char *data;       /* What it appends, if that is in one piece. */
     const struct iovec *parts; /* Otherwise. */
+    Writing *writing;
     Outlet *outlet;         /* The mapping that it makes. */
     struct {
         size_t old_length;
@@ -245,13 +264,6 @@ Record *add_record(Log log, char kind, const char *path, Facts facts);
 Record *record_at(long offset);
 long offset_of(const Record *record);
 
-typedef enum {
-    INODE, NAME, SIZE, BLOCK, DESCRIBED, APPENDS, NOTE, LISTENER, RULE, COUNTER, SCANNED, DATE, OUTLET
-} Topic;
-typedef struct {
-    Topic topic;
-    uint64_t a, b, c;
-} Key;
 void *find_slot(Key key);
 void *slot_for(Key key, size_t bytes); /* A new one is all zeros. Its address never changes. */
 #define SLOT(type, ...) ((type *)slot_for((Key){__VA_ARGS__}, sizeof(type)))
@@ -259,7 +271,7 @@ uint64_t hash_text(const char *text);
 
 enum { MAX_STORES = 64 };
 typedef struct {
-    long serials, items, misses, steps, rules, outlets;
+    long serials, items, misses, steps, rules, outlets, writings;
     pid_t script;
     long has_moved_old[2]; /* Stamps: something old may lie in a new folder. */
     long lease_due, sync_ns, names_paid; /* For `leases.c`. */
@@ -317,6 +329,7 @@ void mind_folder(Log log, const Site *site);
 void after_naming(Call *call, long result);
 
 /* bytes.c */
+bool is_changed(const Inode *inode, const struct statx *status);
 bool has_other_content(const Site *site);
 bool has_only_grown(const Inode *inode, const char *path, long size);
 void check_for_stranger(const Site *site);
@@ -334,13 +347,16 @@ void expect_any_writes(int file, int flags);
 void expect_unseen_range(int file, long start, long size);
 void expect_unseen_writes(int file, bool may_go_back);
 
-/* outlets.c. The first five need the lock. */
-Outlet *add_outlet(const Site *site, long address);
+/* outlets.c. All but the last two need the lock. */
+void remember_unmapped(Inode *inode);
+bool has_other_unmapped(const Inode *inode);
+Writing *add_writing(const Inode *inode);
+Outlet *add_outlet(const Site *site, long address, long start, long size);
 void after_mapping(Call *call, long address);
 bool has_outlets_at(const char *path);
 void move_outlets(size_t length, int at, const char *to);
 void end_outlets(long first, long count);
-void remap_outlets(long first, long count, long address);
+void remap_outlets(long first, long count, long address, long size);
 void after_programs_end(void);
 
 /* tracer.c */

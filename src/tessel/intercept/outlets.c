@@ -1,5 +1,7 @@
 /* An *outlet* is a shared mapping, through which a process writes a file with no call. When a
  * file's last one has gone, any unseen change is a stranger's again.
+ * Until then, a checksum watches the bytes that are in none. If they are too many, a resume asks.
+ * So it does if the run outlives a process that died in the middle of a write.
  *
  * A forked child's copy of one is not counted. If that outlasts its parent's, a resume may ask.
  */
@@ -7,9 +9,12 @@
 
 #include "observer.h"
 
+/* For one checksum, and for all that are taken of a file. */
+enum { MOST_UNMAPPED_BYTES = 1 << 26, MOST_BYTES_IN_ALL = 1 << 30, NO_SUM = -1 };
+
 struct Outlet {
     pid_t process; /* With 0, this place is free. */
-    long address;  /* Any in it. */
+    long address, start, size; /* `start` is its place in the file. */
     Key file;
     long serial;
     char path[PATH_MAX];
@@ -21,18 +26,105 @@ struct Outlet {
 
 static pid_t caller(void) { return subject ? process_of_subject() : RAW(getpid); }
 
-Outlet *add_outlet(const Site *site, long address) {
+/* Moves `start` to the next byte that is in no outlet, and returns how many such follow. */
+static long next_gap(const Inode *inode, long *start) {
+    long end, before;
+    do {
+        before = *start, end = inode->size;
+        EACH_OUTLET(each) {
+            if (each->serial != inode->serial)
+                continue;
+            if (each->start > *start)
+                end = each->start < end ? each->start : end;
+            else if (*start - each->start < each->size)
+                *start = each->size < inode->size - each->start ? each->start + each->size : inode->size;
+        }
+    } while (*start != before && *start < inode->size);
+    return end - *start;
+}
+
+static long count_unmapped(const Inode *inode) {
+    long count = 0;
+    for (long at = 0, size; (size = next_gap(inode, &at)) > 0; at += size)
+        count += size;
+    return count;
+}
+
+typedef struct {
+    const Inode *inode;
+    const char *path;
+    long sum;
+} Summing;
+
+static long add_up_gaps(void *context) {
+    static uint64_t block[1 << 13]; /* The lock is held. */
+    Summing *summing = context;
+    uint64_t sum = 0;
+    long at = 0, size, file = RAW(openat, AT_FDCWD, summing->path, O_RDONLY | O_CLOEXEC);
+    for (; (size = next_gap(summing->inode, &at)) > 0; at += size) {
+        if ((size = RAW(pread64, file, block, size < (long)sizeof block ? size : (long)sizeof block, at)) <= 0)
+            return RAW(close, file);
+        memset((char *)block + size, 0, -size & 7);
+        for (long word = 0; word * 8 < size; word++)
+            sum = (sum ^ block[word]) * 0x9e3779b97f4a7c15, sum ^= sum >> 32;
+    }
+    summing->sum = sum & LONG_MAX;
+    return RAW(close, file);
+}
+
+static bool is_at_its_path(const Outlet *outlet, const Inode *inode, struct statx *status) {
+    const Inode *found = outlet->serial != inode->serial || describe(AT_FDCWD, outlet->path, 0, status) ? NULL : find_inode(status);
+    return found && found->serial == inode->serial;
+}
+
+static long sum_unmapped(const Inode *inode) {
+    struct statx status;
+    long count = count_unmapped(inode);
+    if (!count || count > MOST_UNMAPPED_BYTES)
+        return count ? NO_SUM : 0;
+    EACH_OUTLET(each)
+        if (is_at_its_path(each, inode, &status)) {
+            Summing summing = {inode, each->path, NO_SUM};
+            apart(add_up_gaps, &summing);
+            return summing.sum;
+        }
+    return NO_SUM;
+}
+
+void remember_unmapped(Inode *inode) {
+    long count = count_unmapped(inode);
+    inode->summed_bytes += count;
+    inode->unmapped_sum = count && inode->summed_bytes > MOST_BYTES_IN_ALL ? NO_SUM : sum_unmapped(inode);
+}
+
+bool has_other_unmapped(const Inode *inode) {
+    return inode->unmapped_sum == NO_SUM || inode->unmapped_sum != sum_unmapped(inode);
+}
+
+Writing *add_writing(const Inode *inode) {
+    pid_t process = subject ? subject : RAW(getpid);
+    long at = 0;
+    while (at < shared->writings && SLOT(Writing, WRITING, at)->process)
+        at++;
+    Writing *writing = SLOT(Writing, WRITING, at);
+    shared->writings += at == shared->writings;
+    *writing = (Writing){process, inode->key, inode->serial};
+    return writing;
+}
+
+Outlet *add_outlet(const Site *site, long address, long start, long size) {
     Inode *inode = inode_of(&site->self);
     pid_t process = caller();
     EACH_OUTLET(each)
-        if (each->process == process && each->address == address && each->serial == inode->serial)
+        if (each->process == process && each->address == address && each->serial == inode->serial &&
+            each->start == start && each->size >= size)
             return each;
     long at = 0;
     while (at < shared->outlets && SLOT(Outlet, OUTLET, at)->process)
         at++;
     Outlet *outlet = SLOT(Outlet, OUTLET, at);
     shared->outlets += at == shared->outlets;
-    *outlet = (Outlet){0, address, key_of(&site->self), inode->serial};
+    *outlet = (Outlet){0, address, start, size, key_of(&site->self), inode->serial};
     strcpy(outlet->path, site->path);
     inode->outlets++;
     inode->was_mapped = true;
@@ -40,13 +132,21 @@ Outlet *add_outlet(const Site *site, long address) {
     return outlet;
 }
 
-static void end_outlet(Outlet *outlet) {
+/* With a size of 0, it ends. */
+static void shorten_outlet(Outlet *outlet, long size) {
     struct statx status;
     Inode *inode = find_slot(outlet->file);
-    outlet->process = 0;
-    if (inode && inode->serial == outlet->serial && !--inode->outlets && !inode->writers &&
-        !describe(AT_FDCWD, outlet->path, 0, &status) && find_inode(&status) == inode &&
-        !(inode->is_known && inode->size != (long)status.stx_size))
+    bool is_seen = inode && !inode->writers && is_at_its_path(outlet, inode, &status);
+    if (is_seen) {
+        inode->is_doubted = is_changed(inode, &status);
+        inode->is_known = false; /* This process may be killed. */
+    }
+    if (!(outlet->size = size)) {
+        outlet->process = 0;
+        if (inode && inode->serial == outlet->serial)
+            inode->outlets--;
+    }
+    if (is_seen)
         remember_content(inode, &status);
     while (shared->outlets && !SLOT(Outlet, OUTLET, shared->outlets - 1)->process)
         shared->outlets--;
@@ -54,24 +154,28 @@ static void end_outlet(Outlet *outlet) {
 
 void after_mapping(Call *call, long address) {
     if (call->outlet && (call->outlet->address = address) == -1)
-        end_outlet(call->outlet);
+        shorten_outlet(call->outlet, 0);
 }
 
 /* This process has given up these addresses. */
 void end_outlets(long first, long count) {
     pid_t process = shared->outlets ? caller() : 0;
     EACH_OUTLET(each)
-        if (each->process == process && each->address >= first && each->address - first < count)
-            end_outlet(each);
+        if (each->process == process && first - each->address < each->size && each->address - first < count)
+            shorten_outlet(each, first > each->address ? first - each->address : 0);
 }
 
-void remap_outlets(long first, long count, long address) {
+void remap_outlets(long first, long count, long address, long size) {
     if (!take_log_lock())
         return;
     pid_t process = caller();
     EACH_OUTLET(each)
-        if (each->process == process && each->address >= first && each->address - first < count)
-            each->address = address;
+        if (each->process == process && each->address >= first && each->address - first < count) {
+            long room = size - (each->address - first);
+            each->address += address - first;
+            if (room < each->size)
+                shorten_outlet(each, room > 0 ? room : 0);
+        }
     give_log_lock();
 }
 
@@ -99,21 +203,44 @@ void move_outlets(size_t length, int at, const char *to) {
     }
 }
 
+static bool is_dead(pid_t process) {
+    char link[32], byte;
+    sprintf(link, "/proc/%d/exe", process); /* A zombie has none. */
+    return RAW(readlinkat, AT_FDCWD, link, &byte, 1) == -ENOENT;
+}
+
+/* Nobody saw how those left their files. A run that is killed whole gets a second or two to end. */
+static void doubt_cut_writes(void) {
+    struct timespec now;
+    RAW(clock_gettime, CLOCK_MONOTONIC, &now);
+    for (long at = 0; at < shared->writings; at++) {
+        Writing *each = find_slot((Key){WRITING, at});
+        if (!each || !each->process || !is_dead(each->process))
+            continue;
+        each->missed = each->missed ? each->missed : now.tv_sec;
+        if (is_dead(shared->script) && now.tv_sec < each->missed + 2)
+            continue;
+        Inode *inode = find_slot(each->file);
+        if (inode && inode->serial == each->serial)
+            inode->is_doubted = true;
+        each->process = 0;
+    }
+}
+
 /* For `observer.py` too: the watcher sees to programs that nobody waits for. */
 void tessel_log_end_dead_outlets(void) {
-    char link[32], byte;
     if (!take_log_lock())
         return;
-    EACH_OUTLET(each) {
-        sprintf(link, "/proc/%d/exe", each->process); /* A zombie has none. */
-        if (each->process != shared->script && RAW(readlinkat, AT_FDCWD, link, &byte, 1) == -ENOENT)
-            end_outlet(each);
-    }
+    doubt_cut_writes();
+    EACH_OUTLET(each)
+        if (each->process != shared->script && is_dead(each->process))
+            shorten_outlet(each, 0);
     give_log_lock();
 }
 
-void after_programs_end(void) {
-    if (is_observed() && shared->outlets)
+/* As a process exits too, since it may never have waited for them. */
+__attribute__((destructor)) void after_programs_end(void) {
+    if (is_observed() && (shared->outlets || shared->writings))
         tessel_log_end_dead_outlets();
 }
 

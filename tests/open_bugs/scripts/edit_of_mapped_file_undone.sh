@@ -1,5 +1,5 @@
-#: Wrong answers
-#: Someone else edits a file, keeping its size, while the script or its program has any part of it in a writable mapping,
+#: Proven limits
+#: Someone else changes bytes of a file while the script or its program has those very bytes in a writable mapping,
 #: as by `np.memmap`. If the program ends so, and nobody waits for it, that lasts until the next check. The resume undoes the edit unasked, saves the file,
 #: and says that it could not tell.
 #: Shows: (?s)FAULT: exit 0, out is 1.*out mapped into memory.*an earlier content of
