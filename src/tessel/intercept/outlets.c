@@ -9,6 +9,8 @@
 
 #include "observer.h"
 
+#include <time.h>
+
 /* For one checksum, and for all that are taken of a file. */
 enum { MOST_UNMAPPED_BYTES = 1 << 26, MOST_BYTES_IN_ALL = 1 << 30, NO_SUM = -1 };
 
