@@ -91,7 +91,7 @@ void remember_content(Inode *inode, const struct statx *status) {
     inode->time = nanoseconds_of(status->stx_mtime);
     if (inode->outlets)
         remember_unmapped(inode);
-    inode->is_known = true;
+    inode->is_known = !inode->writers; /* Their bytes may be yet to come. */
     inode->is_dirty = false;
 }
 
@@ -294,7 +294,8 @@ static void after_append(Call *call, long written) {
         add_record(LOG, THEIR_ROWS, "", (Facts){rows->inode, inode->size, start});
     inode->size = (start > inode->size ? start : inode->size) + written;
     inode->time = 0;
-    inode->is_known = inode->is_dirty = true;
+    inode->is_known = !inode->writers;
+    inode->is_dirty = true;
     if (rows)
         rows->a = inode->size;
     const struct iovec whole = {(void *)call->data, written}, *part = call->data ? &whole : call->parts;
