@@ -5,19 +5,14 @@ The share is the time that a scheduler with no overhead would take, over the scr
 
 import argparse
 import math
-import subprocess
 import sys
-import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import nullcontext
 from pathlib import Path
 
 from bench.clusters import BenchmarkFailed
 from bench.realistic import runs
 from bench.realistic.ideal import graph, ideal
 from bench.realistic.table import ENSEMBLES, Ensemble
-
-SLOTS_PER_NODE = 8
 
 
 def main(words: list[str] | None = None) -> int:
@@ -67,27 +62,9 @@ def _run(ensemble: Ensemble, words: list[str], given: argparse.Namespace) -> run
         peer = {"pool": runs.on_pool, "dask": runs.on_dask}[ensemble.peer]
         return peer(given.slots, ensemble.script, words, given.timeout)
     edit = f"--scale={1.001 * given.scale}" if given.again else ""
-    with _cluster(given) as cluster:
+    fresh = runs.cluster_of(given.tessel, given.slots)
+    with nullcontext(given.cluster) if given.cluster else fresh as cluster:
         return runs.on_tessel(given.tessel, cluster, ensemble.script, words, given.timeout, edit)
-
-
-@contextmanager
-def _cluster(given: argparse.Namespace) -> Iterator[Path]:
-    if given.cluster:
-        yield given.cluster
-        return
-    nodes = max(2, given.slots // SLOTS_PER_NODE)
-    if given.slots % nodes:
-        raise BenchmarkFailed(f"--slots {given.slots} does not divide among {nodes} nodes")
-    with tempfile.TemporaryDirectory(prefix="realistic-") as scratch:
-        cluster = Path(scratch, "cluster")
-        shape = [f"--nodes={nodes}", f"--slots={given.slots // nodes}"]
-        try:
-            up = [given.tessel, "up", "--cluster", cluster, *shape]
-            subprocess.run(up, stdout=subprocess.DEVNULL, check=True)
-            yield cluster
-        finally:
-            subprocess.run([given.tessel, "down", "--cluster", cluster], stdout=subprocess.DEVNULL)
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -95,21 +72,33 @@ def _parser() -> argparse.ArgumentParser:
     add = parser.add_argument
     add("names", nargs="*", metavar="NAME", help=f"{', '.join(ENSEMBLES)} (default: not peers)")
     add("--slots", type=int, default=32, metavar="N", help="in all (default: 32)")
-    add("--cluster", type=_path, metavar="DIR", help="a running cluster that has --slots slots")
+    add(
+        "--cluster",
+        type=runs.absolute,
+        metavar="DIR",
+        help="a running cluster that has --slots slots",
+    )
     add("--seed", type=int, default=0, metavar="S", help="for data and durations (default: 0)")
     own = Path(sys.executable).with_name("tessel")
-    add("--tessel", type=_path, default=own, metavar="PATH", help="another checkout's command")
+    add(
+        "--tessel",
+        type=runs.absolute,
+        default=own,
+        metavar="PATH",
+        help="another checkout's command",
+    )
     add("--timeout", type=float, default=180, metavar="SECONDS", help="a run (default: 180)")
     add("--size", type=int, metavar="N", help="members (default: about 30 s on --slots)")
     add("--steps", type=int, metavar="N", help="years or generations")
     add("--scale", type=float, default=1.0, metavar="X", help="multiplies every sleep")
     add("--again", action="store_true", help="time a run under --reuse, after an edit of all tasks")
-    add("--answers", type=_path, metavar="DIR", help="keep the oracle's runs here, and reuse them")
+    add(
+        "--answers",
+        type=runs.absolute,
+        metavar="DIR",
+        help="keep the oracle's runs here, and reuse them",
+    )
     return parser
-
-
-def _path(text: str) -> Path:
-    return Path(text).absolute()
 
 
 if __name__ == "__main__":

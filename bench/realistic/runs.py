@@ -26,6 +26,7 @@ ORACLE = SCRIPTS.parents[2] / "tests" / "oracle"
 RECORD = SCRIPTS.with_name("record.py")
 ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}  # As a task gets.
 SANDBOX_FILE = "resolv.conf"
+SLOTS_PER_NODE = 8
 
 
 class OutOfTime(BenchmarkFailed):
@@ -49,13 +50,14 @@ class Answer:
 class Run:
     answer: Answer
     seconds: float
+    stderr: str = ""
 
 
 def line_by_line(script: str, words: list[str], kept: Path | None) -> tuple[Answer, list[Any]]:
     """Return the right answer and the task calls. The folder `kept` saves them for next time."""
     sources = [path.read_bytes() for path in sorted(SCRIPTS.glob("*.*"))]
     key = hashlib.sha256(repr([sources, script, words, sys.version]).encode()).hexdigest()
-    with _folder() as folder:
+    with empty_folder() as folder:
         saved = (kept or folder.parent) / f"{script}-{key[:16]}.json"
         if not saved.exists():
             calls = folder.with_name("calls.json")
@@ -71,7 +73,7 @@ def on_tessel(
     tessel: Path, cluster: Path, script: str, words: list[str], limit: float, edit: str = ""
 ) -> Run:
     """With `edit`, run under --reuse, and first with that as one more of the script's options."""
-    with _folder() as folder:
+    with empty_folder() as folder:
         job = folder.parent.name
         command = [tessel, "run", "--cluster", cluster, "--job", job, "--quiet"]
         command += [*["--reuse"] * bool(edit), SCRIPTS / f"{script}.py", *words]
@@ -87,7 +89,7 @@ def on_tessel(
 
 
 def on_pool(slots: int, script: str, words: list[str], limit: float) -> Run:
-    with _folder() as folder:
+    with empty_folder() as folder:
         command = [sys.executable, SCRIPTS / f"{script}_pool.py", *words]
         return run_in(command, folder, {"SLOTS": str(slots)}, limit)
 
@@ -97,7 +99,7 @@ def on_dask(slots: int, script: str, words: list[str], limit: float) -> Run:
     if "PEERS_VENVS" not in os.environ:
         raise BenchmarkFailed("set PEERS_VENVS to the directory that holds the venv `dask`")
     python = Path(os.environ["PEERS_VENVS"]).resolve() / "dask" / "bin" / "python"
-    with _folder() as folder:
+    with empty_folder() as folder:
         command = [*SANDBOX, python, SCRIPTS / f"{script}_dask.py", *words]
         private = {"SLOTS": str(slots), "HOME": str(folder.parent), "TMPDIR": str(folder.parent)}
         answer = run_in(command, folder, private, limit).answer
@@ -106,8 +108,28 @@ def on_dask(slots: int, script: str, words: list[str], limit: float) -> Run:
         return Run(answer, float(seconds))
 
 
+def absolute(text: str) -> Path:
+    return Path(text).absolute()
+
+
 @contextmanager
-def _folder() -> Iterator[Path]:
+def cluster_of(tessel: Path, slots: int) -> Iterator[Path]:
+    nodes = max(2, slots // SLOTS_PER_NODE)
+    if slots % nodes:
+        raise BenchmarkFailed(f"--slots {slots} does not divide among {nodes} nodes")
+    with tempfile.TemporaryDirectory(prefix="realistic-") as scratch:
+        cluster = Path(scratch, "cluster")
+        shape = [f"--nodes={nodes}", f"--slots={slots // nodes}"]
+        try:
+            up = [tessel, "up", "--cluster", cluster, *shape]
+            subprocess.run(up, stdout=subprocess.DEVNULL, check=True)
+            yield cluster
+        finally:
+            subprocess.run([tessel, "down", "--cluster", cluster], stdout=subprocess.DEVNULL)
+
+
+@contextmanager
+def empty_folder() -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix="realistic-") as scratch:
         folder = Path(scratch, "work")
         folder.mkdir()
@@ -130,7 +152,7 @@ def run_in(command: list[Any], folder: Path, variables: dict[str, str], limit: f
     if status:
         raise BenchmarkFailed(f"exit status {status}\n{stderr.read_text()[-3000:]}")
     files = {str(path.relative_to(folder)): _digest(path) for path in folder.rglob("*")}
-    return Run(Answer(stdout.read_text(), files), seconds)
+    return Run(Answer(stdout.read_text(), files), seconds, stderr.read_text())
 
 
 def _kill(process: subprocess.Popen[bytes]) -> None:

@@ -1,0 +1,1 @@
+"""Ensemble loops as researchers write them."""
