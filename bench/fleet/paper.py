@@ -210,7 +210,7 @@ class World:
         for handler, *arguments in inbox:
             handler(*arguments)
         step = self._master.advance()
-        self._observer.on_done(step.done)
+        self._observer.on_step(step)
         spent = (time.thread_time() - began) / self._options.speed
         spent += MESSAGE * (len(inbox) + len({host for host, _ in step.to_nodes}))
         self._spent, self._free_at = self._spent + spent, self.now + spent

@@ -9,6 +9,7 @@ from tessel.cli.options import command, flag, number, option
 from tessel.cli.survey import SHORT_ID, JobState, all_jobs, ask_any_head, ask_heads, survey
 from tessel.launch import embedded
 from tessel.launch.plans import launcher_of
+from tessel.logbook import storage
 from tessel.net.cluster import Cluster
 from tessel.protocol.heads import CancelJob, Overview, Survey
 from tessel.protocol.sizes import format_size
@@ -73,6 +74,7 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
             embedded.discard_stopped(Path(job.cluster))
         else:
             ask_any_head(Cluster(directory), CancelJob(job.id, job.epoch, discard=True))
+        storage.discard(job.id)
         if job.folder and not job.is_foreign:
             try:
                 undo.discard(job_of(job.folder, job.name), print_notice)

@@ -101,6 +101,7 @@ class Link(Batch):
         may_resume: bool = True,
         window: int = DEFAULT_WINDOW_BYTES,
         keep: int = 0,
+        has_logbook: bool = False,
         layers_of: Callable[[str], list[Layer]] = lambda path: [],
     ) -> None:
         """Give the master its job, without waiting for it.
@@ -161,7 +162,7 @@ class Link(Batch):
         self._on_first_call = self._unsent.set
 
         self._master, self._channel = master.process, Channel(master.line, wire.ToScript)
-        self._send(wire.Start(str(cluster), job, name, fresh, window, setup, keep))
+        self._send(wire.Start(str(cluster), job, name, fresh, window, setup, keep, has_logbook))
         for target in self._receive, self._flush_when_idle:
             threading.Thread(target=target, name="tessel", daemon=True).start()
 

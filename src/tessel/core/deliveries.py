@@ -27,6 +27,7 @@ from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
 
 _REPORTS = -1  # The request number under which extents are fetched for reports.
+_GLANCES = -2  # And for whoever watches.
 _MESSAGE_VALUES = 16384
 _MESSAGE_REPORT_BYTES = 8 * 2**20
 _REPORT_BYTES_AHEAD = 64 * 2**20  # On our disk.
@@ -106,6 +107,19 @@ class Deliveries:
             self._reported = self._take_reports(reports)
             self._order.sent(reports, self._graph.tasks.ticket[self._reported])
         return self._reported, reports
+
+    def can_glance(self, version: int) -> bool:
+        """Whether a version can be had with nothing made again, and no node waited for."""
+        extent = self._graph.versions.extent[version]
+        return extent > 0 and self._copies.reachable(extent)
+
+    def glance(self, version: int) -> bytes | Region | None:
+        """Return such a version, or start to get it. It stays until `end_glances`."""
+        return self._content(version, _GLANCES)
+
+    def end_glances(self) -> None:
+        if _GLANCES in self._borrowed:
+            self.release(_GLANCES)
 
     def report_again(self, task: int) -> int:
         """Go back to this task. Return how far the reports had got."""

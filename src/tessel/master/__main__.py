@@ -30,6 +30,7 @@ from tessel.master.dialer import Dialer
 from tessel.master.folders import temporary_folder
 from tessel.master.loans import Loans
 from tessel.master.observer import Observer
+from tessel.master.observer.scribe import Scribe, new_run
 from tessel.master.staging import Staging
 from tessel.master.stderr import StderrRelay
 from tessel.net.background import spawn
@@ -90,6 +91,8 @@ class MasterProcess:
         if self._master and not self._stopped:  # No later run takes over what is running.
             self._stopped = True
             await self._dialer.leave(nodes.Stop())
+        if self._master:
+            await self._observer.close_logbook("stopped")
 
     def to_script(self, message: Message) -> None:
         self._script.send(message)
@@ -233,7 +236,10 @@ class MasterProcess:
 
         on_no_room = partial(self._event, Master.on_no_room)
         self._dialer = Dialer(credentials, attach, self, self._notify, self._stop, on_no_room)
-        self._master, self._observer = master, Observer(master, self.to_script)
+        scribe = (
+            Scribe(master, new_run(start, name, job), self._notify) if start.has_logbook else None
+        )
+        self._master, self._observer = master, Observer(master, self.to_script, scribe)
         self._heads.seek_grants(user, lambda: master.roster.demand(master.now), self._on_grant)
         self._heads.watch_members(self._on_members)
         self._heads.report_job(job, partial(self._observer.status, spool.address), self._on_fenced)
@@ -291,6 +297,7 @@ class MasterProcess:
             self.to_script(script.Answer(request))
 
     async def _end(self, master: Master, end: script.End) -> None:
+        await self._observer.await_failures()
         is_kept = end.finished and await self._prepare_to_keep(master, end)
         self._carry_out(master.outbox.take())
         self._observer.close()
@@ -311,11 +318,13 @@ class MasterProcess:
                 return  # The script has heard why. An answer would say that the job has finished.
             self._stopped = True
             await self._heads.finish(self._job, keep=is_kept)
+            await self._observer.close_logbook("kept" if is_kept else "finished")
             await self._dialer.leave(nodes.Stop() if is_kept else nodes.Discard())
             await self._stderr.drain()
         elif not self._stopped:
             self._stopped = True
             await self._dialer.leave(nodes.Stop())
+        await self._observer.close_logbook("stopped")
         self.to_script(script.Answer(end.request))
 
     async def _prepare_to_keep(self, master: Master, end: script.End) -> bool:
@@ -373,7 +382,7 @@ class MasterProcess:
             self._script.send(message)
         if step.append:
             self._append(*step.append)
-        self._observer.on_done(step.done)
+        self._observer.on_step(step)
 
     def _on_fenced(self, error: Fenced) -> None:
         if not self._stopped:  # Or else the heads have only noticed our own end.
@@ -394,6 +403,7 @@ class MasterProcess:
         if self._master:
             self._dialer.hang_up()
             self._heads.close()
+            spawn(self._observer.close_logbook("stopped"))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         def finished(task: asyncio.Task[None]) -> None:

@@ -42,7 +42,15 @@ class Outputs(Message):
     names: list[str]
 
 
-Observe = Doing | Recording | Cell | Outputs
+class Signature(Message):
+    """What a site calls."""
+
+    site: int
+    task: str
+    parameters: list[str]  #: The names of its positional arguments.
+
+
+Observe = Doing | Recording | Cell | Outputs | Signature
 
 
 class Limit(msgspec.Struct):

@@ -28,6 +28,7 @@ class Start(Message):
     window: int
     setup: Setup
     keep: int = 0  #: With `--reuse`, the most bytes to keep.
+    has_logbook: bool = False
 
 
 class Site(Message):

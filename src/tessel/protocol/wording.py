@@ -31,6 +31,13 @@ def some_of(names: list[str], most: int = 10) -> str:
     return ", ".join(names[:most]) + (f" and {len(names) - most:,} more" if names[most:] else "")
 
 
+def last_lines(text: bytes, most: int) -> bytes:
+    """Return the whole lines in so many bytes at the end of a text, and mark any cut."""
+    if len(text) <= most:
+        return text
+    return b"...\n" + (text[-most:].partition(b"\n")[2] or text[-most:])
+
+
 def as_text(name: str) -> str:
     """Spell out the bytes of a name that are not UTF-8, so that a message can carry it."""
     return name.encode(errors="backslashreplace").decode()

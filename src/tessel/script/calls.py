@@ -474,6 +474,7 @@ class Caller:
         if (place, key) in prepared.lines:
             return prepared.lines[place, key]
         site = self._find_site(task, caller)
+        self._labels.add_site(site, len(args))
         if (form := prepared.forms.get(key)) is None:
             form = Form(prepared.packed, prepared.results, task.shape(args, kwargs))
             prepared.forms[key] = form

@@ -1,14 +1,27 @@
-"""What to call each task's outputs, for `tessel graph`. The master cannot read that from a call."""
+"""What people call each task's arguments and outputs. The master cannot read that from a call."""
 
 from tessel.client.link import Link
-from tessel.protocol.insight import Outputs
+from tessel.protocol.insight import Outputs, Signature
+from tessel.protocol.wording import as_text
 from tessel.usercode.modes import Mode, Shape
+from tessel.usercode.sites import Site
+from tessel.values.kinds import parameter_name
+
+_MOST_NAMED = 64
 
 
 class Labels:
     def __init__(self, link: Link) -> None:
         self._link = link
         self._told: dict[str, list[str]] = {}  # Closures made in a loop are each a new task.
+        self._named: dict[int, int] = {}  # By site: how many of its arguments.
+
+    def add_site(self, site: Site, count: int) -> None:
+        """A site makes a call with so many positional arguments."""
+        if self._named.get(site.number, -1) < (count := min(count, _MOST_NAMED)):
+            self._named[site.number] = count
+            names = [parameter_name(site.function, position) for position in range(count)]
+            self._link.observe(Signature(site.number, as_text(site.name), names))
 
     def add(self, function: object, results: int, shape: Shape) -> None:
         task = getattr(function, "__qualname__", "")

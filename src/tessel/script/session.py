@@ -90,6 +90,7 @@ class Session(engine.Engine):
             may_resume=not (options.fresh or is_new),
             window=options.window or DEFAULT_WINDOW_BYTES,
             keep=max(1, kept_limit(is_embedded=bool(embedded))) if options.reuse else 0,
+            has_logbook=not options.rehearses,
             layers_of=self._layers_of,
         )
         link.tidying.lock = self._lock

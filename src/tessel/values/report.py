@@ -7,11 +7,11 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from tessel.protocol import tags
+from tessel.protocol.reports import FORMAT, Failure, fields_of
 from tessel.trees.tree import Buffer
 from tessel.values.nodes import MARSHAL_VERSION
 from tessel.values.uses import Uses
 
-_FORMAT = 3
 MOST_MARSHALLED_BYTES = 2**30  #: In one string. `marshal` refuses 2 GiB.
 #: An array's shape and strides, and the offset, shape, strides and dtype of a view of it.
 Window = tuple[tuple[int, ...], tuple[int, ...], int, tuple[int, ...], tuple[int, ...], str]
@@ -45,14 +45,6 @@ class Review(NamedTuple):
     links: Sequence[Link] = ()  #: The rest is for `objects.sharing.frames`.
     has_raw_write: bool = False  #: A column changed under a raw array.
     has_compared: bool = False  #: NumPy told the task that two arrays share no memory.
-
-
-class Failure(NamedTuple):
-    encoded: bytes  #: Empty if the exception cannot travel.
-    type_name: str
-    base_name: str  #: The nearest built-in class.
-    message: str
-    traceback: str
 
 
 class TaskReport:
@@ -89,7 +81,7 @@ class TaskReport:
         rare = [self.residue, self.defaults, self.joins]
         while rare and not rare[-1]:
             rare.pop()
-        data = marshal.dumps((_FORMAT, *fields, *rare), MARSHAL_VERSION)
+        data = marshal.dumps((FORMAT, *fields, *rare), MARSHAL_VERSION)
         return data + tags.padding(len(data), 0)
 
     def pieces(self) -> Sequence[Buffer]:
@@ -114,10 +106,7 @@ class TaskReport:
 
 
 def read_report(data: bytes | memoryview) -> TaskReport:
-    stamp, *fields = marshal.loads(data) if data else (_FORMAT,)
-    if stamp != _FORMAT:
-        raise ValueError(f"unknown report format {stamp}; is this another version of Tessel?")
-    return TaskReport(*fields)
+    return TaskReport(*fields_of(data))
 
 
 def _stand_in(failure: Failure) -> BaseException:

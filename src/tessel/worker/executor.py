@@ -222,7 +222,7 @@ class Executor:
 
     def _run_call(self, call: Call) -> bool:
         """Run one call, store its outputs and its report, and return whether it failed."""
-        self._seconds = 0.0
+        self._seconds = self._began = 0.0
         self._has_files = self._has_scratch = self._in_sandbox = self._is_touched = False
         self._arguments = None
         self._stored = 0  # How many of its outputs.
@@ -404,14 +404,14 @@ class Executor:
         if settings.watched:
             settings.begin_task()
         self._gauge.enter(measured=program.has_memory_limit)
-        began, _touches.is_on = _clock(), True
+        self._began, _touches.is_on = _clock(), True
         try:
             result = function(*args, **kwargs)
         except BaseException as error:
             traceback.clear_frames(error.__traceback__)  # They keep its files open.
             raise
         finally:
-            self._seconds = _clock() - began
+            self._seconds = _clock() - self._began
             _touches.is_on = False
             self._gauge.leave()
             if replayer.needs_tasks:
@@ -578,7 +578,7 @@ class Executor:
     def _leave_sandbox(self, call: Call, *, failed: bool) -> None:
         self._in_sandbox = False
         try:
-            self._sandbox.leave(call, failed)
+            self._sandbox.leave(call, failed, self._began)
         except OSError as error:
             raise NodeFault(error) from None
         self._outputs.is_doubtful |= self._sandbox.lost_program
@@ -593,7 +593,7 @@ class Executor:
         is_killed = failures.is_of_killed_program(error) and not self._gauge.has_signalled
         self._outputs.is_doubtful |= self._sandbox.may_have_filled_disk() or is_killed
         failure = failures.describe(error, self._kinds[call.kind].name, self._encode_now)
-        self._reporting().failure = failure
+        self._reporting().failure = failure._replace(logs=self._sandbox.take_logs())
         if self._arguments is not None and self._bound is not None:
             self._store_partial(call, self._bound, self._arguments)
         errors.raised.clear()

@@ -5,10 +5,10 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
+from tessel.protocol.reports import Failure
 from tessel.protocol.template import OUTSIDE_SIGNALS
 from tessel.values import reducers
 from tessel.values.modules import is_tessel_file
-from tessel.values.report import Failure
 
 _KILLED_STATUSES = [status for number in OUTSIDE_SIGNALS for status in (-number, 128 + number)]
 

@@ -3,6 +3,8 @@
 The work is per tick and per unit. Only a trace costs something for each task.
 """
 
+import asyncio
+import time
 import traceback
 from collections import Counter
 from collections.abc import Callable
@@ -13,9 +15,12 @@ from msgspec.structs import replace
 from tessel.core.attempts import Unit
 from tessel.core.hosts import Halt
 from tessel.core.master import Master
+from tessel.core.step import Step
+from tessel.logbook.entries import Ending
 from tessel.master.observer import drawing
 from tessel.master.observer.losses import Losses
 from tessel.master.observer.pace import Pace
+from tessel.master.observer.scribe import Scribe
 from tessel.master.observer.spans import Spans
 from tessel.master.observer.trace import Trace
 from tessel.protocol.framing import Address, Message
@@ -28,17 +33,22 @@ from tessel.protocol.insight import (
     Observe,
     Outputs,
     Recording,
+    Signature,
     Snapshot,
 )
-from tessel.protocol.script import Notice
+from tessel.protocol.script import Notice, Progress
 
 _SNAPSHOT_SECONDS = 0.5
 _SECONDS_A_PACK = 1e-4  # Between counts of the packs, which then take under 1% of the time.
 _FAILURES_A_LINE = 3
+_REPORTS_SECONDS, _POLL_SECONDS = 2.0, 0.002  # At the run's end, for those of its last failures.
 
 
 class Observer:
-    def __init__(self, master: Master, to_script: Callable[[Message], None]) -> None:
+    def __init__(
+        self, master: Master, to_script: Callable[[Message], None], scribe: Scribe | None = None
+    ) -> None:
+        self._scribe = scribe
         self._master, self._to_script, self._began = master, to_script, master.now
         self._spans, self._losses, self._pace = Spans(), Losses(master), Pace(master)
         self._trace: Trace | None = None
@@ -64,10 +74,16 @@ class Observer:
             case Recording(trace, graph):
                 self._graph_file = graph
                 self._start_trace(trace)
+            case Signature():
+                self._log(Scribe.on_signature, message)
 
-    def on_done(self, units: list[Unit]) -> None:
-        for unit in units:
+    def on_step(self, step: Step) -> None:
+        for unit in step.done:
             self._guarded(self._on_done, unit)
+            self._log(Scribe.on_done, unit)
+        for message in step.to_script:
+            if isinstance(message, Progress):
+                self._log(Scribe.on_progress, message)
 
     def tick(self) -> None:
         """Call many times a second."""
@@ -79,6 +95,7 @@ class Observer:
             )
         if self._master.now >= self._next_snapshot:
             self._guarded(self._publish)
+        self._log(Scribe.tick)
 
     def close(self) -> None:
         """The run is ending."""
@@ -86,6 +103,19 @@ class Observer:
         if self._graph_file and not drawing.is_too_large(self._master.graph):
             text = drawing.draw(self._master.graph, self._outputs)
             Path(self._graph_file).write_text(text, errors="replace")
+
+    async def await_failures(self) -> None:
+        """Give the logbook a moment to get their reports, before the run leaves its nodes."""
+        deadline = time.monotonic() + _REPORTS_SECONDS
+        while self._scribe and self._scribe.is_waiting and time.monotonic() < deadline:
+            self._log(Scribe.tick)
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def close_logbook(self, ending: Ending) -> None:
+        if scribe := self._scribe:
+            self._guarded(lambda: scribe.on_snapshot(self._snapshot()))
+            self._log(Scribe.finish, ending)
+            await scribe.drain()
 
     def status(self, address: Address) -> JobStatus:
         last = self._latest
@@ -108,9 +138,20 @@ class Observer:
                 text = "the run goes on with no progress or trace, after this fault in Tessel"
                 self._to_script(Notice(f"{text}:\n{traceback.format_exc()}"))
 
+    def _log(self, method: Callable[..., None], *arguments: object) -> None:
+        """Call a method of the scribe, while there is one."""
+        if self._scribe is not None and not self._scribe.run.ending:
+            try:
+                method(self._scribe, *arguments)
+            except Exception:
+                self._scribe = None
+                text = "the run goes on with no logbook, after this fault in Tessel"
+                self._to_script(Notice(f"{text}:\n{traceback.format_exc()}"))
+
     def _publish(self, is_last: bool = False) -> None:
         self._next_snapshot = self._master.now + _SNAPSHOT_SECONDS
         self._latest = self._snapshot()
+        self._log(Scribe.on_snapshot, self._latest)
         if self._unsent:
             self._latest.failures[:0] = self._unsent.failures
         lost = {*self._latest.lost_nodes, *(self._unsent.lost_nodes if self._unsent else ())}

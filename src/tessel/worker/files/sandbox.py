@@ -17,7 +17,7 @@ from tessel.values.codec import Encoding
 from tessel.values.untracked import is_untracked
 from tessel.values.uses import Read, Shown, name_of
 from tessel.worker import rooting
-from tessel.worker.files import footprint, inodes, logins, mentions, stand_ins, untraced
+from tessel.worker.files import footprint, inodes, last_lines, logins, mentions, stand_ins, untraced
 from tessel.worker.files.collect import Collector, Notes
 from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
 from tessel.worker.files.footprint import UNLINKED, How, Kind
@@ -77,6 +77,7 @@ class Sandbox:
         self._notes: Notes = []
         self._layout: Layout | None = None
         self._old_reads: list[Read] = []
+        self._logs: list[tuple[str, bytes]] = []
         self._is_tidy = True
         #: Whether the last call with files may depend on which tasks wrote before which.
         self.saw_order = False
@@ -164,14 +165,16 @@ class Sandbox:
                 raise GoneTooFar
         return bool(layers)
 
-    def leave(self, call: Call, failed: bool) -> None:
+    def leave(self, call: Call, failed: bool, began: float = 0.0) -> None:
         """Store the call's files. Unless it `failed`, raise FileFault if it misused one.
 
-        OSError is the node's own fault.
+        Its function `began` at that `perf_counter`, if at all. OSError is the node's own fault.
         """
         self.undeclared.given.unlock()
         self._finish_writing()
         with self._table:
+            if failed and began:
+                self._logs = last_lines.of_newest(self.view.root, began)
             state = self._table.state[0]
             os.stat(self.view.root)
             self.view.canary.check(
@@ -197,6 +200,11 @@ class Sandbox:
             raise errors.raised[0]
         if faults and not failed:
             raise FileFault(faults[0])
+
+    def take_logs(self) -> list[tuple[str, bytes]]:
+        """Call once after each failure."""
+        logs, self._logs = self._logs, []
+        return logs
 
     def may_have_filled_disk(self) -> bool:
         """Call once after each failure."""

@@ -1,0 +1,66 @@
+"""What a logbook holds. Fields are stored by name, so one with a default can be added."""
+
+import time
+from typing import Literal
+
+import msgspec
+
+from tessel.protocol.reports import Failure
+from tessel.system.runs import Runner
+
+Ending = Literal["", "stopped", "finished", "kept"]  #: Empty if a run was never seen to end.
+_SILENT_SECONDS = 60.0  # A live run saves itself far more often.
+
+
+class Line(msgspec.Struct):
+    """A place in the script that calls one task."""
+
+    site: str  #: `file:line`.
+    task: str = ""
+    parameters: list[str] = []  #: The names of its positional arguments.
+
+
+class Run(msgspec.Struct):
+    """One run of a job, as of its last news."""
+
+    job: str  #: Its id.
+    number: int  #: Its epoch.
+    name: str  #: The job's, on its cluster.
+    title: str
+    folder: bytes
+    cluster: bytes
+    runner: Runner
+    began: float  #: In Unix time, like the next.
+    updated: float = 0.0
+    ending: Ending = ""
+    submitted: int = 0
+    done: int = 0
+    skipped: int = 0
+    failed: int = 0
+    lines: list[Line] = []  #: By site.
+    #: Tickets of recorded failures: those that were taken back,
+    withdrawn: list[int] = []
+    #: and those whose undeclared reads have not been checked.
+    unchecked: list[int] = []
+
+    @property
+    def state(self) -> str:
+        is_heard = time.time() - self.updated < _SILENT_SECONDS
+        return self.ending or ("running" if is_heard and self.runner.may_be_alive() else "stopped")
+
+
+class Call(msgspec.Struct, array_like=True, gc=False):
+    ticket: int
+    task: str
+    site: int
+    arguments: bytes  #: See `values.calls`.
+    inputs: list[int]
+    makers: list[int]  #: The site of the call that made each input, or -1 for the script.
+
+
+class FailedCall(msgspec.Struct):
+    call: Call
+    node: str  #: Empty if an earlier run saw it fail.
+    crash: str = ""  #: How its process ended, or why its error is not known.
+    failure: Failure | None = None
+    printed: bytes = b""  #: The end of its standard output.
