@@ -1,19 +1,23 @@
 """Commands about jobs. With no cluster named, they are about this user's embedded jobs."""
 
+import os
+import shlex
+import sys
 import time
+from collections import Counter
 from pathlib import Path
 
-from tessel.cli import options, tables
+from tessel.cli import logbooks, options, tables
 from tessel.cli.choosing import JOB_HELP, matching, only_one, running_first
 from tessel.cli.options import command, flag, number, option
-from tessel.cli.survey import SHORT_ID, JobState, all_jobs, ask_any_head, ask_heads, survey
+from tessel.cli.survey import SHORT_ID, JobState, NoHead, all_jobs, ask_any_head, ask_heads, survey
 from tessel.launch import embedded
 from tessel.launch.plans import launcher_of
 from tessel.logbook import storage
 from tessel.net.cluster import Cluster
 from tessel.protocol.heads import CancelJob, Overview, Survey
 from tessel.protocol.sizes import format_size
-from tessel.protocol.wording import harmless
+from tessel.protocol.wording import harmless, plural
 from tessel.system.errors import ClusterError
 
 _POLL_SECONDS = 0.2
@@ -23,7 +27,30 @@ _ANY_USER = flag("--any-user", "allow another user's job")
 @command(options.CLUSTER_OR_EMBEDDED, options.JSON)
 def jobs(directory: Path | None, json: bool) -> None:
     """List the unfinished jobs, and those whose results `run --reuse` has kept."""
-    (tables.show_json if json else tables.show_jobs)(all_jobs(directory))
+    try:
+        found = all_jobs(directory)
+    except NoHead:
+        if not (runs := logbooks.latest_runs(directory)):
+            raise
+        found = logbooks.open_jobs(runs)
+        print(
+            "tessel: no head can list the jobs, so these are your own, from your logbooks; see"
+            " `tessel status`",
+            file=sys.stderr,
+        )
+    for job in found:
+        logbooks.add_counts(job)
+    (tables.show_json if json else tables.show_jobs)(found)
+    if directory is None and not json:
+        _name_other_clusters()
+
+
+def _name_other_clusters() -> None:
+    others = Counter(job.cluster for job in logbooks.open_jobs(logbooks.latest_runs(None)))
+    for cluster in sorted(others.keys() - set(map(os.path.realpath, embedded.folders()))):
+        if os.path.exists(cluster):
+            count, name = plural(others[cluster], "job"), harmless(shlex.quote(cluster))
+            print(f"tessel: for {count} of yours elsewhere, add --cluster {name}", file=sys.stderr)
 
 
 @command(option("job", metavar="JOB", help=JOB_HELP), options.CLUSTER_OR_EMBEDDED, _ANY_USER)

@@ -30,7 +30,21 @@ def as_job(run: Run) -> JobState:
     cluster, counts = os.fsdecode(run.cluster), (run.submitted, run.done, run.skipped)
     known = run.job, run.title, user_name(), run.state, run.number, run.began, cluster
     folder = run.folder.decode(errors="replace")
-    return JobState(*known, 0, *counts, failed=run.failed, folder=folder)
+    return JobState(*known, 0, *counts, failed=run.failed, folder=folder, is_confirmed=False)
+
+
+def open_jobs(latest: list[Run]) -> list[JobState]:
+    """Return the unfinished and kept ones. A new job with an old one's name has ended that."""
+    by_name = {(run.cluster, run.name): run for run in reversed(latest)}
+    return [as_job(run) for run in by_name.values() if run.ending != "finished"]
+
+
+def add_counts(job: JobState) -> None:
+    """The heads know how far a job is only while it runs."""
+    run = storage.latest_run(job.id) if job.state != "running" else None
+    if run and run.number >= job.epoch:
+        job.submitted, job.done, job.skipped = run.submitted, run.done, run.skipped
+        job.failed = run.failed
 
 
 def runs_of(text: str, directory: Path | None) -> list[Run]:

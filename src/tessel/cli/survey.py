@@ -26,6 +26,10 @@ _ANSWER_SECONDS = 3.0
 _SLOW_RECORDS_SECONDS = 20.0
 
 
+class NoHead(ClusterError):
+    """None can reach the records, as between two allocations."""
+
+
 class MemberState(msgspec.Struct):
     name: str
     machine: str | None = None
@@ -74,6 +78,7 @@ class JobState(msgspec.Struct):
     address: Address | None = None  #: Its master's.
     folder: str = ""  #: Where its latest run began, if that is known.
     account: str = ""  #: Its tag, if the job is an admitted account's.
+    is_confirmed: bool = True  #: If not, only a logbook tells of it, and not of its size.
 
     @property
     def is_foreign(self) -> bool:
@@ -155,7 +160,7 @@ def all_jobs(directory: Path | None) -> list[JobState]:
     state = survey_all(directory)
     if not state.knows_jobs:
         reasons = "; ".join(f"{head.name}: {head.problem}" for head in state.heads)
-        raise ClusterError(f"no head can list the jobs ({reasons}); see `tessel status`")
+        raise NoHead(f"no head can list the jobs ({reasons}); see `tessel status`")
     return state.jobs
 
 

@@ -81,9 +81,9 @@ def _node_row(node: NodeState) -> list[object]:
 def _job_row(job: JobState) -> list[object]:
     since = f"{datetime.datetime.fromtimestamp(job.opened):%Y-%m-%d %H:%M}" if job.opened else None
     figures: list[object] = [f"{job.done:,}/{job.submitted:,}", job.running, job.failed]
-    if job.state != "running":
-        figures = [None] * 3
-    stored = format_size(job.stored_bytes)
+    if job.state != "running" or not job.is_confirmed:
+        figures = [figures[0], None, job.failed] if job.submitted else [None] * 3
+    stored = format_size(job.stored_bytes) if job.is_confirmed else None
     names = job.folder or None, job.short_name
     return [job.id[:SHORT_ID], job.user or None, job.state, since, *figures, stored, *names]
 
