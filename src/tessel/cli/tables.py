@@ -19,7 +19,7 @@ def show_json(value: object) -> None:
 
 
 def show_heads(heads: list[HeadState]) -> None:
-    _show(
+    show(
         ["HEAD", "STATE", "MACHINE", "PID", "PROBLEM"],
         (
             [one.name, "up" if one.alive else "down", one.machine, one.pid, one.problem]
@@ -34,7 +34,7 @@ def show_nodes(nodes: list[NodeState], every: bool) -> None:
     if len(nodes) > _MOST_NODES and not every:
         listed = [node for node in nodes if _state(node) != "up"][:_MOST_NODES]
     if listed:
-        _show(["NODE", "STATE", "MACHINE", "PID", "BUSY", "STORED", "SENT"], map(_node_row, listed))
+        show(["NODE", "STATE", "MACHINE", "PID", "BUSY", "STORED", "SENT"], map(_node_row, listed))
     ready = [node for node in nodes if node.ready]
     states = ", ".join(f"{n:,} {state}" for state, n in Counter(map(_state, nodes)).most_common())
     print(
@@ -50,7 +50,7 @@ def show_jobs(jobs: list[JobState]) -> None:
         print("No unfinished jobs.")
         return
     headings = ["JOB", "USER", "STATE", "STARTED", "DONE", "RUNNING", "FAILED", "STORED"]
-    _show([*headings, "FOLDER", "NAME"], map(_job_row, sorted(jobs, key=lambda job: job.opened)))
+    show([*headings, "FOLDER", "NAME"], map(_job_row, sorted(jobs, key=lambda job: job.opened)))
 
 
 def show_accounts(admissions: list[Admission]) -> None:
@@ -58,7 +58,7 @@ def show_accounts(admissions: list[Admission]) -> None:
         print("No account has been admitted.")
         return
     ordered = sorted(admissions, key=lambda one: (one.account.user, one.serial))
-    _show(["USER", "RUNS AS", "STATE"], map(_account_row, ordered))
+    show(["USER", "RUNS AS", "STATE"], map(_account_row, ordered))
 
 
 def _account_row(admission: Admission) -> list[object]:
@@ -88,7 +88,7 @@ def _job_row(job: JobState) -> list[object]:
     return [job.id[:SHORT_ID], job.user or None, job.state, since, *figures, stored, *names]
 
 
-def _show(headings: list[str], rows: Iterable[list[object]]) -> None:
+def show(headings: list[str], rows: Iterable[list[object]]) -> None:
     """Print one line for each row, however long, so that grep finds it whole."""
     cells = [["-" if value is None else harmless(str(value)) for value in row] for row in rows]
     widths = [max(map(len, column)) for column in zip(headings, *cells, strict=True)]

@@ -18,6 +18,14 @@ class Line(msgspec.Struct):
     site: str  #: `file:line`.
     task: str = ""
     parameters: list[str] = []  #: The names of its positional arguments.
+    identity: int = 0  #: See `Signature`.
+
+
+class Cost(msgspec.Struct):
+    calls: int = 0  #: That gave a result.
+    core_seconds: float = 0.0  #: Of all attempts.
+    gpu_seconds: float = 0.0
+    useful_seconds: float = 0.0  #: The core-seconds of those calls.
 
 
 class Run(msgspec.Struct):
@@ -38,6 +46,7 @@ class Run(msgspec.Struct):
     skipped: int = 0
     failed: int = 0
     lines: list[Line] = []  #: By site.
+    costs: dict[int, Cost] = {}  #: Likewise.
     #: Tickets of recorded failures: those that were taken back,
     withdrawn: list[int] = []
     #: and those whose undeclared reads have not been checked.

@@ -119,6 +119,8 @@ class MasterProcess:
         if isinstance(message, nodes.Stderr):
             self._stderr.write(message, partial(self._dialer.send, host))
         else:
+            if isinstance(message, nodes.Ran):
+                self._event(lambda _: self._observer.on_ran(message))
             self._event(Master.on_node, host, message)
         if self._master and self._master.now > self._heard_at + _TICK_SECONDS:
             self._hear_script()

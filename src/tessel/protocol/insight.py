@@ -48,6 +48,7 @@ class Signature(Message):
     site: int
     task: str
     parameters: list[str]  #: The names of its positional arguments.
+    identity: int  #: Of its line within its file. It stays when an edit only moves the line.
 
 
 Observe = Doing | Recording | Cell | Outputs | Signature

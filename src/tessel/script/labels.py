@@ -1,13 +1,22 @@
 """What people call each task's arguments and outputs. The master cannot read that from a call."""
 
+import xxhash
+
 from tessel.client.link import Link
 from tessel.protocol.insight import Outputs, Signature
 from tessel.protocol.wording import as_text
+from tessel.usercode.gating import sources
 from tessel.usercode.modes import Mode, Shape
 from tessel.usercode.sites import Site
 from tessel.values.kinds import parameter_name
 
 _MOST_NAMED = 64
+
+
+def _identity(site: Site) -> int:
+    """Return a hash of the line's text, and of how many equal lines come before it."""
+    *before, own = map(str.strip, sources.text_of(site.file).split("\n")[: site.line or 1])
+    return xxhash.xxh3_64_intdigest(as_text(own).encode(), before.count(own)) if own else 0
 
 
 class Labels:
@@ -21,7 +30,7 @@ class Labels:
         if self._named.get(site.number, -1) < (count := min(count, _MOST_NAMED)):
             self._named[site.number] = count
             names = [parameter_name(site.function, position) for position in range(count)]
-            self._link.observe(Signature(site.number, as_text(site.name), names))
+            self._link.observe(Signature(site.number, as_text(site.name), names, _identity(site)))
 
     def add(self, function: object, results: int, shape: Shape) -> None:
         task = getattr(function, "__qualname__", "")

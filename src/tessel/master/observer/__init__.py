@@ -36,6 +36,7 @@ from tessel.protocol.insight import (
     Signature,
     Snapshot,
 )
+from tessel.protocol.nodes import Ran
 from tessel.protocol.script import Notice, Progress
 
 _SNAPSHOT_SECONDS = 0.5
@@ -76,6 +77,10 @@ class Observer:
                 self._start_trace(trace)
             case Signature():
                 self._log(Scribe.on_signature, message)
+
+    def on_ran(self, message: Ran) -> None:
+        """Come before the master takes it in."""
+        self._log(Scribe.on_ran, message)
 
     def on_step(self, step: Step) -> None:
         for unit in step.done:

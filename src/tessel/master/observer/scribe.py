@@ -13,8 +13,10 @@ from tessel.core.master import Master
 from tessel.logbook import storage
 from tessel.logbook.entries import Ending, Line, Run
 from tessel.master.observer.failures import Failures
+from tessel.master.observer.meter import Meter
 from tessel.protocol.heads import JobRecord
 from tessel.protocol.insight import Signature, Snapshot
+from tessel.protocol.nodes import Ran
 from tessel.protocol.script import Progress, Start
 from tessel.system.runs import Runner
 
@@ -31,7 +33,7 @@ class Scribe:
     def __init__(self, master: Master, run: Run, notify: Callable[[str], None]) -> None:
         self.run = run
         self._master, self._notify = master, notify
-        self._failures = Failures(master)
+        self._failures, self._meter = Failures(master), Meter(master)
         self._writer, self._thread = storage.Writer(run), ThreadPoolExecutor(1)
         self._trouble, self._has_told = "", False
         self._next_save = 0.0
@@ -46,8 +48,13 @@ class Scribe:
     def on_signature(self, signature: Signature) -> None:
         line = self._lines()[signature.site]
         line.task, line.parameters = signature.task, signature.parameters
+        line.identity = signature.identity
+
+    def on_ran(self, message: Ran) -> None:
+        self._meter.on_ran(message)
 
     def on_done(self, unit: Unit) -> None:
+        self._meter.on_done(unit)
         for task in unit.failures:
             self._failures.add(task, unit.host.member.name if unit.host else "")
 
@@ -64,6 +71,7 @@ class Scribe:
             run.failed, self._next_save = snapshot.failed, 0.0
 
     def tick(self) -> None:
+        self._meter.tick()
         if not self._last.done():  # So what waits for the disk stays little.
             return
         self._tell_trouble()
@@ -94,6 +102,7 @@ class Scribe:
     def _save(self) -> None:
         run, self._next_save = self.run, self._master.now + _SAVE_SECONDS
         run.updated, run.failed = time.time(), self._master.graph.failed
+        run.costs = self._meter.costs()
         run.withdrawn, run.unchecked = self._failures.doubts()
         self._saved_lines = len(self._lines())
         self._write(storage.RUN, run)
