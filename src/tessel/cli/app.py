@@ -17,7 +17,7 @@ _GROUPS = {
         "dashboard": "dashboard",
         "graph": "graph",
     },
-    "Looking back": {"failed": "failed", "cost": "cost"},
+    "Looking back": {name: name for name in ("failed", "cost", "how")},
     "Clusters": dict.fromkeys(("up", "status", "down", "drain", "recover"), "cluster_commands"),
     "Sharing": dict.fromkeys(("admit", "revoke", "accounts"), "account_commands"),
     "For other launchers": dict.fromkeys(("init", "head", "node"), "member_commands"),

@@ -31,6 +31,7 @@ from tessel.client.lookahead import Lookahead
 from tessel.client.tidying import Tidying
 from tessel.launch.masters import Master
 from tessel.protocol import script as wire
+from tessel.protocol.deeds import Deed, Deeds
 from tessel.protocol.files import LateWrite, Lend, Loan, Reclaim, Small, Stage, Staged
 from tessel.protocol.framing import Channel, Message
 from tessel.protocol.insight import Doing, Observe, Snapshot
@@ -47,6 +48,7 @@ from tessel.system.conditions import Condition
 DEFAULT_WINDOW_BYTES = 768 * 10**6
 MAX_ARGUMENT_BYTES = 64 * 2**20
 _BATCH_BYTES = 128 * 1024
+_DEEDS = 4096  # In one message.
 _LINGER_SECONDS = 0.0005
 _BURST_CALLS, _BURST_SECONDS = 8, 0.005
 _IDLE_FLUSH_SECONDS = 0.1
@@ -139,6 +141,9 @@ class Link(Batch):
         self._lent: deque[int] = deque()
         #: A scratch file's version will be dropped, unless one of its own tasks names its path.
         self.lend: Callable[[int], None] = self._lent.append
+        self._deeds: deque[Deed] = deque()
+        #: For the logbook. It goes with the next batch, and is safe on any thread.
+        self.mention: Callable[[Deed], None] = self._deeds.append
         self._sent: Counter[type] = Counter()
         self._requests = itertools.count()
         self._window, self._released = window, 0
@@ -472,7 +477,9 @@ class Link(Batch):
         calls = self._calls[:]
         del self._calls[: len(calls)]
         parts = calls, dropped, replaced, lent
-        return [wire.Submit(*parts)] if any(parts) else []
+        messages: list[Message] = [wire.Submit(*parts)] if any(parts) else []
+        deeds = take_all(self._deeds) if self._deeds else []
+        return messages + [Deeds(deeds[at : at + _DEEDS]) for at in range(0, len(deeds), _DEEDS)]
 
     def _flush_when_idle(self) -> None:
         last_calls = 0.0  # When this thread last sent any.

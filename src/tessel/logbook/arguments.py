@@ -14,10 +14,13 @@ import numpy as np
 
 from tessel.logbook.entries import Call, Line
 from tessel.protocol.work import SCRATCH_FOLDER
+from tessel.trees.descriptions import paths_in
+from tessel.trees.tree import WRITE
 from tessel.values import immutables, nodes
 from tessel.values.nodes import Node
 
 _MOST_ITEMS, _MOST_LEVELS, _MOST_CHARACTERS = 12, 4, 400
+_DESCRIPTION = 7  # A position in a call.
 _SCRATCH = re.compile(f".*{SCRATCH_FOLDER.pattern.decode()}/?")
 _DATES = {each.__name__: each for each in (datetime.date, datetime.datetime, datetime.time)}
 _atoms = reprlib.Repr()
@@ -28,6 +31,17 @@ _atoms.maxlist = _atoms.maxtuple = _atoms.maxdict = _MOST_ITEMS
 def spell(call: Call, lines: list[Line]) -> str:
     """Return such as `step(state=<from spin_up, study.py:20>, year=3, history='out/3.nc')`."""
     return _Speller(call, lines).whole()
+
+
+def declared_paths(call: Call, folder: bytes) -> Iterator[tuple[bytes, list[int], bool]]:
+    """Yield each real path, the versions that the call finds there, and whether it writes it."""
+    parts, inputs = marshal.loads(call.arguments), iter(call.inputs)
+    if type(parts) is list and parts[_DESCRIPTION]:
+        _, directory, arguments = marshal.loads(parts[_DESCRIPTION])
+        for mode, _, spelling, route, sources in paths_in(arguments):
+            path = os.fsencode(route[0] if route else os.path.join(directory, spelling))
+            real = os.path.normpath(os.path.join(folder, path))
+            yield real, list(islice(inputs, len(sources))), bool(mode & WRITE)
 
 
 def _listed(items: Iterable[str]) -> str:
@@ -67,7 +81,7 @@ class _Speller:
         if type(parts) is tuple:
             parts = [(), (), None, parts, {}, (), (), None]
         self._groups, _, _, self._positional, self._keywords, self._table = parts[:6]
-        self._paths = marshal.loads(parts[7])[2] if parts[7] else []
+        self._paths = marshal.loads(parts[_DESCRIPTION])[2] if parts[_DESCRIPTION] else []
 
     def whole(self) -> str:
         line = self._lines[self._call.site]

@@ -41,6 +41,7 @@ class Run(msgspec.Struct):
     began: float  #: In Unix time, like the next.
     updated: float = 0.0
     ending: Ending = ""
+    is_cut: bool = False  #: Some of its calls, or their files, were not recorded.
     submitted: int = 0
     done: int = 0
     skipped: int = 0
@@ -73,3 +74,31 @@ class FailedCall(msgspec.Struct):
     crash: str = ""  #: How its process ended, or why its error is not known.
     failure: Failure | None = None
     printed: bytes = b""  #: The end of its standard output.
+
+
+class Calls(msgspec.Struct):
+    """A row of calls, as the columns of `core.tables`. A column of starts has one more cell."""
+
+    names: dict[int, str]  #: By kind.
+    kinds: bytes
+    sites: bytes
+    tickets: bytes
+    input_starts: bytes
+    inputs: bytes
+    argument_starts: bytes
+    arguments: bytes
+
+    def call(self, row: int) -> Call:
+        """Its `makers` are left out."""
+        ticket, kind, site = (
+            memoryview(column).cast("i")[row] for column in (self.tickets, self.kinds, self.sites)
+        )
+        arguments = self.arguments[_span(memoryview(self.argument_starts).cast("q"), row)]
+        inputs = memoryview(self.inputs).cast("i")[
+            _span(memoryview(self.input_starts).cast("i"), row)
+        ]
+        return Call(ticket, self.names[kind], site, arguments, inputs.tolist(), [])
+
+
+def _span(starts: memoryview, row: int) -> slice:
+    return slice(starts[row] - starts[0], starts[row + 1] - starts[0])

@@ -20,9 +20,10 @@ import msgspec
 from tessel.launch.embedded import home
 from tessel.logbook.entries import Run
 
-RUN, FAILED = "run", "failed"
+RUN, FAILED, CALLS, READS, WRITES = "run", "failed", "calls", "reads", "writes"
+CODE, PACKAGES = "code", "packages"
 #: The most bytes of each section that grows.
-LIMITS = {FAILED: 32 * 10**6}
+LIMITS = dict.fromkeys((FAILED, READS, WRITES, CODE, PACKAGES), 32 * 10**6) | {CALLS: 256 * 10**6}
 MOST_JOBS, MOST_BYTES = 1000, 10**9  #: For all of an account's logbooks.
 _SPARE_JOBS = 50  # So that few runs have to look at them all,
 _SMALL_BYTES = 10**5  # and none that adds less than this.
@@ -44,6 +45,10 @@ class Writer:
 
     def is_full(self, section: str) -> bool:
         return self._sizes[section] >= LIMITS[section]
+
+    @property
+    def is_cut(self) -> bool:
+        return any(map(self.is_full, LIMITS.keys() - {FAILED}))
 
     def begin(self) -> None:
         folder().mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -75,12 +80,12 @@ def drop_oldest(most_jobs: int = MOST_JOBS, most_bytes: int = MOST_BYTES) -> Non
         idle = {job for job in jobs if job.stat().st_mtime < time.time() - _LIVE_SECONDS}
         for job in idle.intersection(jobs[most_jobs:]):
             shutil.rmtree(job)
-        files = [file for section in LIMITS for file in folder().glob(f"*/*.{section}")]
-        for file in sorted(files, key=os.path.getmtime, reverse=True):
-            most_bytes -= file.stat().st_size
-            run = file.with_suffix(f".{RUN}")
+        for run in sorted(folder().glob(f"*/*.{RUN}"), key=os.path.getmtime, reverse=True):
+            files = list(filter(Path.exists, (run.with_suffix(f".{each}") for each in LIMITS)))
+            most_bytes -= sum(map(os.path.getsize, files))
             if most_bytes < 0 and not any(each.state == "running" for each in _entries(run, Run)):
-                file.unlink()
+                for file in files:
+                    file.unlink()
 
 
 def discard(job: str) -> None:

@@ -30,7 +30,7 @@ from tessel.master.dialer import Dialer
 from tessel.master.folders import temporary_folder
 from tessel.master.loans import Loans
 from tessel.master.observer import Observer
-from tessel.master.observer.scribe import Scribe, new_run
+from tessel.master.observer.scribe import Scribe, new_run, packages_of
 from tessel.master.staging import Staging
 from tessel.master.stderr import StderrRelay
 from tessel.net.background import spawn
@@ -238,9 +238,8 @@ class MasterProcess:
 
         on_no_room = partial(self._event, Master.on_no_room)
         self._dialer = Dialer(credentials, attach, self, self._notify, self._stop, on_no_room)
-        scribe = (
-            Scribe(master, new_run(start, name, job), self._notify) if start.has_logbook else None
-        )
+        run = new_run(start, name, job), packages_of(start)
+        scribe = Scribe(master, *run, self._notify) if start.has_logbook else None
         self._master, self._observer = master, Observer(master, self.to_script, scribe)
         self._heads.seek_grants(user, lambda: master.roster.demand(master.now), self._on_grant)
         self._heads.watch_members(self._on_members)

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 
 from tessel.client.link import Link
 from tessel.intercept.observer import next_step
-from tessel.paths import hooks
+from tessel.paths import deeds, hooks
 from tessel.paths.cleanups import Cleanups
 from tessel.paths.disk import Disk
 from tessel.paths.held import Handle, Held
@@ -79,6 +79,8 @@ class Ahead:
             self._disk.siblings.before_update(path)
         self._wait_if_keeping()
         self._note_if_ahead()
+        if path:
+            deeds.note_change(self._link, path)
         self._held.has_changed = bool(self._held.open)
         if self._released >= self._link.next_ticket:
             self._run.mark(0)  # Until the next call, there is nothing to go back to.

@@ -48,6 +48,7 @@ from tessel.paths.undeclared.looks import How, Looks
 from tessel.paths.updates import Base
 from tessel.paths.vigils import Vigils
 from tessel.protocol.work import FOLDERS, OLD_SIZES, REPLACING, TIMES
+from tessel.trees.descriptions import paths_in
 from tessel.trees.sights import status_of
 from tessel.trees.tree import (
     BYTES,
@@ -119,14 +120,6 @@ def _digit(mode: int, state: int) -> bytes:
     """Say what is at a written path, for the part of a description that no fingerprint includes."""
     is_occupied = mode & (OCCUPIED | READ | DIRECTORY | BY_SCRIPT) == OCCUPIED
     return b"%x" % (bool(mode & REPLACES) + 2 * is_occupied + state)
-
-
-def _paths_in(argument: Any) -> Iterator[tuple[Any, ...]]:
-    if type(argument) is list:
-        for item in argument:
-            yield from _paths_in(item)
-    elif type(argument) is tuple:
-        yield from _paths_in(argument[1]) if len(argument) == 2 else [argument]  # Of a dict, if 2.
 
 
 def _side(spelling: str, name: Name, side: str, mode: int) -> object:
@@ -205,7 +198,7 @@ class Describer:
             self.is_repeatable = False
         arguments += self._sides
         if any(mode & LINKED for _, mode in self._writes):
-            arguments += self._twins(list(_paths_in(arguments)))
+            arguments += self._twins(list(paths_in(arguments)))
         count, replacing = len(self._writes), b""
         self.writes = (
             [(count - at, *write) for at, write in enumerate(self._writes)] if count else []

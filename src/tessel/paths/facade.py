@@ -11,7 +11,7 @@ from typing import Any
 
 from tessel.client.link import Link
 from tessel.intercept import observer
-from tessel.paths import change_times, databases, grounds, hooks, spent
+from tessel.paths import change_times, databases, deeds, grounds, hooks, spent
 from tessel.paths.ahead import Ahead
 from tessel.paths.describe import Describer, Paths
 from tessel.paths.disk import Disk
@@ -418,6 +418,7 @@ class Files:
             if self._is_flushed and self._publisher.dates.has_dated:
                 self._publisher.dates.date_own_files()
                 change_times.put_in_order(self._disk.run)
+            deeds.note_logged(self._link, self._disk.run)
 
     def _is_behind(self) -> bool:
         root, link = self._scratch.root, self._link

@@ -11,6 +11,7 @@ from os import lstat  # By name, because the one in `os` gets wrapped.
 from typing import NamedTuple
 
 from tessel.client.link import Link, Value
+from tessel.paths import deeds
 from tessel.paths.attributes import give_attributes
 from tessel.paths.dates import Dates, last_rank, show_tree
 from tessel.paths.disk import Disk
@@ -390,7 +391,9 @@ class Publisher:
             if layer.span:
                 show_tree(each.path, layer.content, layer.span, layer.lineup)
             self._shown[each.path] = _Shown(checksum_of(layer.content), tuple(files))
-            files = []
+            files, is_lone = [], len(layer.content.items) == 1
+            checksum = self._shown[each.path].checksum * is_lone
+            deeds.note_published(self._link, each.path, each.version, checksum)
 
     def _take_out(self, group: Group) -> None:
         """The script now knows that the group is on disk, unless it is spoiled."""

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from tessel.protocol.deeds import Deeds, Source
 from tessel.protocol.framing import Message, Record
 
 #: What the script is doing: running, or waiting for the window, for results, at its end, or for
@@ -51,7 +52,7 @@ class Signature(Message):
     identity: int  #: Of its line within its file. It stays when an edit only moves the line.
 
 
-Observe = Doing | Recording | Cell | Outputs | Signature
+Observe = Doing | Recording | Cell | Outputs | Signature | Source | Deeds
 
 
 class Limit(msgspec.Struct):

@@ -20,9 +20,10 @@ from tessel.logbook.entries import Ending
 from tessel.master.observer import drawing
 from tessel.master.observer.losses import Losses
 from tessel.master.observer.pace import Pace
-from tessel.master.observer.scribe import Scribe
+from tessel.master.observer.scribe import PATIENCE_SECONDS, Scribe
 from tessel.master.observer.spans import Spans
 from tessel.master.observer.trace import Trace
+from tessel.protocol.deeds import Deeds, Source
 from tessel.protocol.framing import Address, Message
 from tessel.protocol.heads import JobStatus
 from tessel.protocol.insight import (
@@ -77,6 +78,10 @@ class Observer:
                 self._start_trace(trace)
             case Signature():
                 self._log(Scribe.on_signature, message)
+            case Source():
+                self._log(Scribe.on_source, message)
+            case Deeds():
+                self._log(Scribe.on_deeds, message)
 
     def on_ran(self, message: Ran) -> None:
         """Come before the master takes it in."""
@@ -111,14 +116,13 @@ class Observer:
 
     async def await_failures(self) -> None:
         """Give the logbook a moment to get their reports, before the run leaves its nodes."""
-        deadline = time.monotonic() + _REPORTS_SECONDS
-        while self._scribe and self._scribe.is_waiting and time.monotonic() < deadline:
-            self._log(Scribe.tick)
-            await asyncio.sleep(_POLL_SECONDS)
+        await self._log_while(lambda scribe: scribe.is_waiting, _REPORTS_SECONDS)
 
     async def close_logbook(self, ending: Ending) -> None:
         if scribe := self._scribe:
             self._guarded(lambda: scribe.on_snapshot(self._snapshot()))
+            scribe.hurry()
+            await self._log_while(lambda scribe: scribe.is_behind, PATIENCE_SECONDS)
             self._log(Scribe.finish, ending)
             await scribe.drain()
 
@@ -152,6 +156,15 @@ class Observer:
                 self._scribe = None
                 text = "the run goes on with no logbook, after this fault in Tessel"
                 self._to_script(Notice(f"{text}:\n{traceback.format_exc()}"))
+
+    async def _log_while(self, condition: Callable[[Scribe], bool], seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        while True:
+            self._log(Scribe.tick)
+            scribe, is_late = self._scribe, time.monotonic() > deadline
+            if is_late or scribe is None or scribe.run.ending or not condition(scribe):
+                return
+            await asyncio.sleep(_POLL_SECONDS)
 
     def _publish(self, is_last: bool = False) -> None:
         self._next_snapshot = self._master.now + _SNAPSHOT_SECONDS

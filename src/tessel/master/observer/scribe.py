@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import platform
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -12,16 +13,22 @@ from tessel.core.attempts import Unit
 from tessel.core.master import Master
 from tessel.logbook import storage
 from tessel.logbook.entries import Ending, Line, Run
+from tessel.master.observer.calls import BLOCK_CALLS, block_from
 from tessel.master.observer.failures import Failures
 from tessel.master.observer.meter import Meter
+from tessel.protocol.deeds import Deeds, Did, Source
 from tessel.protocol.heads import JobRecord
 from tessel.protocol.insight import Signature, Snapshot
 from tessel.protocol.nodes import Ran
 from tessel.protocol.script import Progress, Start
+from tessel.protocol.wording import as_text
 from tessel.system.runs import Runner
 
 _SAVE_SECONDS = 2.0
-_PATIENCE_SECONDS = 10.0  # At the run's end, with the disk.
+_BLOCKS_AT_ONCE = 4
+_MOST_QUEUED_BYTES = 64 * 2**20
+_PACKAGE = "package:"
+PATIENCE_SECONDS = 10.0  # At the run's end, with the disk.
 
 
 def new_run(start: Start, name: str, job: JobRecord) -> Run:
@@ -29,21 +36,55 @@ def new_run(start: Start, name: str, job: JobRecord) -> Run:
     return Run(job.id, job.epoch, name, start.job.title, *places, Runner.ourselves(), time.time())
 
 
+def packages_of(start: Start) -> dict[str, str]:
+    """Return their versions; see `script.start.software`."""
+    software = {os.fsdecode(name): value.decode() for name, value in start.job.software.items()}
+    found = (name.removeprefix(_PACKAGE) for name in software if name.startswith(_PACKAGE))
+    versions = {as_text(name): software[_PACKAGE + name].split()[0] for name in sorted(found)}
+    return {"Python": platform.python_version()} | versions
+
+
 class Scribe:
-    def __init__(self, master: Master, run: Run, notify: Callable[[str], None]) -> None:
+    def __init__(
+        self, master: Master, run: Run, packages: dict[str, str], notify: Callable[[str], None]
+    ) -> None:
         self.run = run
         self._master, self._notify = master, notify
         self._failures, self._meter = Failures(master), Meter(master)
         self._writer, self._thread = storage.Writer(run), ThreadPoolExecutor(1)
         self._trouble, self._has_told = "", False
         self._next_save = 0.0
+        self._unwritten, self._least_calls = 1, BLOCK_CALLS  # The first such task, and a count.
+        self._given_bytes = self._written_bytes = 0
         self._last = self._later(self._writer.begin)
         self._save()
+        self._write(storage.PACKAGES, packages)
 
     @property
     def is_waiting(self) -> bool:
         """Whether some failures' reports have yet to come."""
         return bool(self._failures.waiting)
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether a block of calls, or more, has yet to be written."""
+        is_open = not (self._trouble or self._writer.is_full(storage.CALLS))
+        return is_open and self._master.graph.count - self._unwritten >= self._least_calls
+
+    def hurry(self) -> None:
+        """The run is ending, so its last calls need not fill a block."""
+        self._least_calls = 1
+
+    def on_source(self, source: Source) -> None:
+        self._write(storage.CODE, source)
+
+    def on_deeds(self, message: Deeds) -> None:
+        if self._given_bytes - self._written_bytes > _MOST_QUEUED_BYTES:
+            self.run.is_cut = True
+            return
+        for section, is_read in (storage.READS, True), (storage.WRITES, False):
+            if deeds := [d for d in message.deeds if (d.did in (Did.READ, Did.USE)) is is_read]:
+                self._write(section, deeds)
 
     def on_signature(self, signature: Signature) -> None:
         line = self._lines()[signature.site]
@@ -77,7 +118,9 @@ class Scribe:
         self._tell_trouble()
         if self.is_waiting:
             self._write_failures(is_last=False)
-        if self._master.now >= self._next_save:
+        if (is_due := self._master.now >= self._next_save) or self.is_behind:
+            self._write_calls()
+        if is_due:
             self._save()
 
     def finish(self, ending: Ending) -> None:
@@ -87,7 +130,7 @@ class Scribe:
         self._last = self._later(self._writer.end)
 
     async def drain(self) -> None:
-        await asyncio.wait([asyncio.wrap_future(self._last)], timeout=_PATIENCE_SECONDS)
+        await asyncio.wait([asyncio.wrap_future(self._last)], timeout=PATIENCE_SECONDS)
         self._tell_trouble()
 
     def _lines(self) -> list[Line]:
@@ -99,10 +142,17 @@ class Scribe:
         if failed := list(self._failures.take(is_last=is_last)):
             self._write(storage.FAILED, failed)
 
+    def _write_calls(self) -> None:
+        for _ in range(_BLOCKS_AT_ONCE):
+            graph = self._master.graph
+            if self._unwritten < graph.count and not self._writer.is_full(storage.CALLS):
+                block, self._unwritten = block_from(graph, self._unwritten)
+                self._write(storage.CALLS, block)
+
     def _save(self) -> None:
         run, self._next_save = self.run, self._master.now + _SAVE_SECONDS
         run.updated, run.failed = time.time(), self._master.graph.failed
-        run.costs = self._meter.costs()
+        run.costs, run.is_cut = self._meter.costs(), run.is_cut or self._writer.is_cut
         run.withdrawn, run.unchecked = self._failures.doubts()
         self._saved_lines = len(self._lines())
         self._write(storage.RUN, run)
@@ -110,7 +160,12 @@ class Scribe:
     def _write(self, section: str, entry: object) -> None:
         if len(self._lines()) > self._saved_lines:  # The entry may name one of them.
             self._save()
-        self._last = self._later(self._writer.write, section, encode(entry))
+        self._given_bytes += len(data := encode(entry))
+        self._last = self._later(self._put, section, data)
+
+    def _put(self, section: str, data: bytes) -> None:
+        self._writer.write(section, data)
+        self._written_bytes += len(data)
 
     def _later(self, action: Callable[..., None], *arguments: object) -> Future[None]:
         def attempt() -> None:

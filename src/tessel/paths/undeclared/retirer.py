@@ -17,6 +17,7 @@ import msgspec
 
 from tessel.client.link import JobStopped, Link
 from tessel.client.threads import is_own_thread
+from tessel.paths import deeds
 from tessel.paths.disk import Disk
 from tessel.paths.undeclared.checks import Checker, Settled, Stale, Written
 from tessel.paths.undeclared.gifts import Gifts
@@ -208,6 +209,9 @@ class Retirer:
                 settled = rest.report.ticket if rest else self._reported
             self._late.make(batch[:count], settled)
         reports = [task.report for task in batch[:count]]
+        for task in batch[:count]:
+            if task.uses:
+                deeds.note_undeclared(self._link, task.report.ticket, task.uses)
         with self._changed:
             for _ in reports:
                 self._queue.popleft()
