@@ -63,6 +63,7 @@ def _with_kept_paths(words: list[str]) -> list[str]:
     option("--keep-path", dest="kept_paths", action="append", default=[], type=Path, help=SUPPRESS),
     flag("--undo", "resume from the job's first files, and save your changes that are in the way"),
     flag("--reuse", "keep the results, and skip the calls that an earlier such run has done"),
+    flag("--dry-run", "change nothing, and say which calls would run, and why"),
     option(
         "--old-results",
         choices=["take", "redo"],
@@ -87,6 +88,13 @@ def run(
     **given: Any,
 ) -> None:
     """Run a script. After a crash or Ctrl-C, the same command resumes it."""
+    if is_dry := given.pop("dry_run"):
+        for name in filter(
+            given.get, ("sequential", "check", "fresh", "moved_from", "report", "trace")
+        ):
+            sys.exit(
+                f"tessel: --dry-run changes nothing, and cannot go with --{name.replace('_', '-')}"
+            )
     if given["trace"] and (given["sequential"] or given["check"]):
         sys.exit("tessel: --trace shows a parallel run, and cannot go with --sequential or --check")
     if given["reuse"] and (given["sequential"] or given["check"]):
@@ -116,4 +124,10 @@ def run(
     from tessel.client.options import RunOptions
     from tessel.script.start import runner
 
-    runner.run(RunOptions(Path(script[0]), script[1:], directory, **given))
+    chosen = RunOptions(Path(script[0]), script[1:], directory, **given)
+    if is_dry:
+        from tessel.cli.forecasts import show_forecast
+
+        show_forecast(chosen)
+    else:
+        runner.run(chosen)

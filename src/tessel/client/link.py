@@ -104,6 +104,7 @@ class Link(Batch):
         window: int = DEFAULT_WINDOW_BYTES,
         keep: int = 0,
         has_logbook: bool = False,
+        forecast: str = "",
         layers_of: Callable[[str], list[Layer]] = lambda path: [],
     ) -> None:
         """Give the master its job, without waiting for it.
@@ -167,7 +168,8 @@ class Link(Batch):
         self._on_first_call = self._unsent.set
 
         self._master, self._channel = master.process, Channel(master.line, wire.ToScript)
-        self._send(wire.Start(str(cluster), job, name, fresh, window, setup, keep, has_logbook))
+        wishes = keep, has_logbook, os.fsencode(forecast)
+        self._send(wire.Start(str(cluster), job, name, fresh, window, setup, *wishes))
         for target in self._receive, self._flush_when_idle:
             threading.Thread(target=target, name="tessel", daemon=True).start()
 

@@ -8,6 +8,13 @@ if TYPE_CHECKING:
     from tessel.net.cluster import Supply
 
 
+class DryRun(NamedTuple):
+    """The files in which it leaves its forecast, and how the undo log was before it."""
+
+    forecast: str
+    before: str
+
+
 class RunOptions(NamedTuple):
     script: Path
     arguments: list[str]
@@ -27,6 +34,7 @@ class RunOptions(NamedTuple):
     keep: bool = False  #: A resume undoes nothing.
     kept_paths: Sequence[Path] = ()  #: It undoes all but these.
     undo: bool = False  #: It undoes all, and saves what is in the way.
+    dry_run: DryRun | None = None
     has_flags: bool = True  #: False unless this is `tessel run`.
     is_resumable: bool = True  #: False if no later run could have this job's name.
     rehearses: str = ""  #: The title of the job of which this is a run that never commits.

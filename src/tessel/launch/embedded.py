@@ -36,7 +36,13 @@ class Busy(ClusterError):
 
 class Embedded:
     def __init__(
-        self, job: str, folder: Folder | None = None, title: str = "", supply: Supply | None = None
+        self,
+        job: str,
+        folder: Folder | None = None,
+        title: str = "",
+        supply: Supply | None = None,
+        *,
+        only_looks: bool = False,
     ) -> None:
         """Start the members without waiting for them. They end when this process does."""
         settings = _plan(supply)
@@ -45,12 +51,8 @@ class Embedded:
         self.path = home() / "jobs" / f"{label}-{xxhash.xxh3_128_hexdigest(os.fsencode(job))}"
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._lock = lock_folder(self.path, job)
-        write_durably(self.path / "name", os.fsencode(job))
-        (self.path / "kept").unlink(missing_ok=True)
-        if title and title != _title(self.path):
-            write_durably(self.path / "title", os.fsencode(title))
-        if folder != working_folder(self.path):
-            write_durably(self.path / "folder", msgspec.msgpack.encode(folder))
+        if not (only_looks and (self.path / "name").exists()):
+            self._note_run(folder, title)
         cluster = Cluster(self.path)
         self.is_new = not cluster.exists()
         if not self.is_new:
@@ -69,6 +71,14 @@ class Embedded:
         self._supervisor = self._start()
         self._is_stopping, self._changing = False, threading.Lock()
         threading.Thread(target=self._revive, name="tessel-members", daemon=True).start()
+
+    def _note_run(self, folder: Folder | None, title: str) -> None:
+        write_durably(self.path / "name", os.fsencode(self.name))
+        (self.path / "kept").unlink(missing_ok=True)
+        if title and title != _title(self.path):
+            write_durably(self.path / "title", os.fsencode(title))
+        if folder != working_folder(self.path):
+            write_durably(self.path / "folder", msgspec.msgpack.encode(folder))
 
     def _revive(self) -> None:
         """The members end with their supervisor, so one that is killed must start again."""

@@ -16,13 +16,14 @@ class Master(NamedTuple):
     line: socket.socket  #: The process ends when this closes.
 
 
-def start() -> Master:
+def start(*, is_dry: bool = False) -> Master:
+    module = "tessel.master.dry" if is_dry else "tessel.master"
     ours, theirs = socket.socketpair()
     # As much as the system allows, so that calls go on while the master forms large units.
     ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SOCKET_BYTES)
     with theirs:
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "tessel.master", str(theirs.fileno())],
+            [sys.executable, "-P", "-m", module, str(theirs.fileno())],
             pass_fds=[theirs.fileno()],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,

@@ -74,6 +74,15 @@ class HeadClient:
                 if job := await self._try_open(request):
                     return name, job
 
+    async def look_up(
+        self, wanted: job_names.Wanted, user: str, notify: Callable[[str], None]
+    ) -> tuple[str, wire.Job | None, bytes | None]:
+        """Return the name that `open_wanted` would use, any job that has it, and its claim."""
+        name = await self._choose(wanted, user, notify)
+        jobs = (await self._expect(wire.ListJobs(user), wire.Listed)).jobs
+        claim = (await self._expect(wire.FindJob(name, user), wire.Found)).claim
+        return name, next((job for job in jobs if job.name == name), None), claim
+
     async def open_job(
         self, name: str, user: str, fresh: bool, folder: job_names.Folder | None = None
     ) -> JobRecord:

@@ -400,6 +400,12 @@ class Files:
             related = *self._table.above(path), *self._table.inside(path)
             return max((self._table.entries[each].ticket for each in related), default=0)
 
+    def unpublished(self) -> list[int]:
+        """Return the versions that the run's end would put on disk."""
+        with self._lock:
+            entries, root = self._table.entries, self._scratch.root
+            return [entries[path].version for path in entries if not path.startswith(root)]
+
     def left(self) -> list[tuple[int, int]]:
         """Return the published versions that a later run's calls will find as their ground."""
         with self._lock, unwatched:

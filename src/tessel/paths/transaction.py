@@ -61,7 +61,7 @@ def begin(
     if link and (note := _note_in(link)):
         job = undo.Job(job.directory, note[0])
         token = None if options.keep or _ended_elsewhere(job).exists() else note[1]
-    if link and not (options.fresh or options.keep or options.undo):
+    if link and not (options.fresh or options.keep or options.undo or options.dry_run):
         _check_length(job, link)
     earlier = None
     if link and not note and EARLIER_RELEASE in (ready := link.ready()).notes:
@@ -132,6 +132,7 @@ class Transaction:
             undo=options.undo,
             fresh=options.fresh,
             moved_from=os.path.realpath(options.moved_from) if options.moved_from else None,
+            dry_run=options.dry_run.before if options.dry_run else "",
         )
         tempfile.gettempdir()  # It tries each candidate by writing a file there.
         with self.refusing():
@@ -153,7 +154,8 @@ class Transaction:
                 self.run.note_earlier_code()
         self.run.follow_draws(unwatched)
         self.draft = second_go.Draft(self._has_missed)
-        untracked.listeners.append(self.run.exempt)
+        if not options.dry_run:  # That undoes even what the script does to those.
+            untracked.listeners.append(self.run.exempt)
         if not options.script.name and "IPython" in sys.modules:
             self.run.set_uncalled(True)
 

@@ -29,6 +29,7 @@ class Start(Message):
     setup: Setup
     keep: int = 0  #: With `--reuse`, the most bytes to keep.
     has_logbook: bool = False
+    forecast: bytes = b""  #: In a dry run, the file for that.
 
 
 class Site(Message):
@@ -152,6 +153,7 @@ class Redo(Message):
     #: Their calls that follow those are taken back too.
     stale_sites: list[int] = msgspec.field(default_factory=list)
     primers: dict[int, int] = msgspec.field(default_factory=dict)  #: As in `Retired`.
+    cause: str = ""  #: The first stale path or variable of `given`, for people.
 
 
 class Distrust(Message):

@@ -60,6 +60,14 @@ class _Tombstone(Record):
     reason: str
 
 
+def next_run(job: Job | None, claim: bytes | None) -> JobRecord:
+    """Return what opening a name would give, but for the counts, and a new job's real id."""
+    if job is None or claim is None:
+        return JobRecord(start_of_job_id(""), 1, 0)
+    since = job.epoch + 1 if job.kept else decode(claim, type=_Claim).since
+    return JobRecord(job.id, job.epoch + 1, 0, since=since)
+
+
 class Jobs:
     """Every method may raise StoreUnavailable."""
 

@@ -19,7 +19,7 @@ from tessel.launch.embedded import Embedded, kept_limit
 from tessel.launch.masters import Master
 from tessel.launch.resources import peak_memory
 from tessel.paths import Files, transaction
-from tessel.paths.hooks import unwatched
+from tessel.paths.hooks import SPAWNS, listen, unwatched
 from tessel.protocol.job_names import Wanted
 from tessel.protocol.peeks import Layer
 from tessel.protocol.script import Report, Summary
@@ -91,6 +91,7 @@ class Session(engine.Engine):
             window=options.window or DEFAULT_WINDOW_BYTES,
             keep=max(1, kept_limit(is_embedded=bool(embedded))) if options.reuse else 0,
             has_logbook=not options.rehearses,
+            forecast=options.dry_run.forecast if options.dry_run else "",
             layers_of=self._layers_of,
         )
         link.tidying.lock = self._lock
@@ -123,6 +124,9 @@ class Session(engine.Engine):
         gate.watch(self._files)
         self._waiter: Waiter | None = None
         self._built.set()
+        if options.dry_run:
+            self._files.stop_showing()
+            listen(dict.fromkeys((*SPAWNS, "socket.connect"), self._before_leaving_a_dry_run))
         exits.watch(self)
         interrupts.watch()
         os.register_at_fork(before=self._before_fork, after_in_child=self._leave_to_parent)
@@ -283,6 +287,18 @@ class Session(engine.Engine):
             except OSError as trouble:  # Another status would have a finished job run again.
                 self._link.on_notice(f"cannot write {self._report}: {trouble.strerror}")
         return error
+
+    def _before_leaving_a_dry_run(self, _: object) -> None:
+        """The process is killed if this proves to be something that cannot be undone."""
+        if engine.current is self:
+            self._link.flush()
+
+    def end_dry_run(self) -> None:
+        """Come in place of `finish`. The master learns what else a run would need."""
+        if self._waiter is not None:
+            self._waiter.submitter.replays.submit()
+        self._link.wait()
+        self._link.close(finished=False, left=[(each, 0) for each in self._files.unpublished()])
 
     def end_draft(self) -> None:
         self._output.end_draft()

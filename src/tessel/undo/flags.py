@@ -29,6 +29,11 @@ class Flag(NamedTuple):
     identity: list[int]
 
 
+class Marker(NamedTuple):
+    text: bytes
+    time_ns: int
+
+
 def token_of(index: Index) -> str:
     """Return what names a job and its latest run."""
     return f"{index.id}.{len(index.runs)}"
@@ -86,6 +91,25 @@ def settle(run: LoggedRun) -> None:
 def unmark(run: LoggedRun) -> None:
     Path(run.folder, _UNPLACED).unlink(missing_ok=True)
     _remove_marker(Job(run.index.directory, run.index.title))
+
+
+def read_marker(job: Job) -> Marker | None:
+    status = files.status_of(_marker(job))
+    return Marker(Path(_marker(job)).read_bytes(), status.st_mtime_ns) if status else None
+
+
+def put_back(index: Index, marker: Marker | None) -> None:
+    """Have the flag name this index's last run again, and the marker be as it was."""
+    put_up(job := Job(index.directory, index.title), index)
+    unplaced = Path(index.logged()[-1].folder, _UNPLACED)
+    if marker is None:
+        unmark(index.logged()[-1])
+    else:
+        unplaced.write_bytes(marker.text)
+        os.utime(unplaced, ns=(marker.time_ns, marker.time_ns))
+        files.sync([str(unplaced)])
+        unplaced.rename(_marker(job))
+    files.sync([job.directory])
 
 
 def take_down(job: Job) -> None:

@@ -6,14 +6,16 @@ uninterrupted run would not have seen that, so only a stranger's change counts.
 
 import os
 from functools import cached_property
+from pathlib import Path
 
 from tessel.intercept import observer
 from tessel.undo import files, seals
 from tessel.undo.choices import Notify
-from tessel.undo.jobs import LoggedRun
+from tessel.undo.jobs import Index, LoggedRun
 from tessel.undo.records import changed_paths
 
 _MOST_NAMED = 3
+_PUT_BACK = "put-back"
 _LIST = "folders"  # A run's: those that it changed, and those of them that a stranger did later.
 
 
@@ -21,11 +23,18 @@ def note_before_undo(run: LoggedRun) -> None:
     if not files.exists(run.log.file):
         return
     paths, end = changed_paths(run.records()), seals.last_active_ns(run)
+    if put_back := files.status_of(f"{run.index.folder}/{_PUT_BACK}"):
+        end = max(end, put_back.st_mtime_ns)
     own = sorted(
         filter(files.is_folder, {*paths, *map(os.path.dirname, paths), run.index.directory})
     )
     later = [path for path in own if (each := files.status_of(path)) and each.st_ctime_ns > end]
     run.note(_LIST, [own, later])
+
+
+def note_put_back(index: Index) -> None:
+    """A dry run has just restored the job's files, which is no stranger's change."""
+    Path(index.folder, _PUT_BACK).touch()
 
 
 class FolderTimes:

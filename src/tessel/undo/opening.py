@@ -8,6 +8,7 @@ from os import lstat
 from tessel.intercept import observer
 from tessel.system.removal import remove
 from tessel.undo import (
+    dry_runs,
     files,
     finding,
     flags,
@@ -50,6 +51,8 @@ def begin(
         _seal_neighbours(job)
     with observer.paused(), refusing(), _opened(job, choice, expected, notify) as index:
         is_edited = False
+        if choice.dry_run:
+            dry_runs.remember(index, choice.dry_run, notify)
         if choice.keep:
             resuming.keep(index, choice, notify, version)
         else:
@@ -61,6 +64,7 @@ def begin(
         observer.attach(logged.folder)
         try:
             logged.log[Head.NOTES_GONE] = logged.entry.number > 0
+            logged.log[Head.REHEARSER] = os.getpid() if choice.dry_run else 0
             index.save()
             flags.put_up(job, index)
             run = Run(logged, notify, choice)
@@ -150,7 +154,9 @@ def _opened(job: Job, choice: Choice, expected: str | None, notify: Notify) -> I
     folder = moved.folder if moved else _folder_for(job)
     try:
         with locked(folder):
-            if (index := Index.load(folder)) and not index.is_finished:
+            if (index := Index.load(folder)) and choice.dry_run:
+                dry_runs.refuse_if_running(index)
+            if index and not index.is_finished:
                 _end_last_run(index, notify)
                 index = Index.load(folder)  # It may have finished instead.
             if index and not index.is_finished:

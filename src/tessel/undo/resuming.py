@@ -129,7 +129,7 @@ def _ask_if_uneven(run: LoggedRun, choice: Choice) -> None:
     """Its files may be those of two moments. A new job minds that only if they show it."""
     late = looks.overtaken(records := run.records())
     if late or not choice.fresh or looks.markers(records):
-        run.log[IS_AHEAD] = 0
+        run.log[IS_AHEAD] = bool(choice.dry_run)
         harm = f"{named(late)} lacks an update" if late else "a marker may lack its work"
         raise Refused(
             f"the stopped run changed files before those of earlier tasks were on disk, so {harm}."

@@ -58,7 +58,7 @@ class Run:
         self.folder = logged.index.folder  #: It lasts over runs, and goes at the commit.
         self.log_folder = logged.folder
         self.token = flags.token_of(logged.index)  #: Names this run, for `check`.
-        self.keeps = choice.keep
+        self.keeps, self.is_dry = choice.keep, bool(choice.dry_run)
         self._insists = choice.undo or (choice.keep and not choice.is_presumed)
         self.is_resumed, self.began_ns = logged.entry.number > 0, logged.entry.began_ns
         with open(logged.log.file, "r+b") as log:

@@ -10,6 +10,8 @@ from tessel.core.resume.records import Records
 from tessel.core.step import Outbox
 from tessel.protocol.work import HELPER_PREFIX
 
+DEPENDS = "runs: it depends on a task that is not skipped"
+
 
 class Reasons:
     def __init__(self, graph: Graph, records: Records, outbox: Outbox, *, is_reused: bool) -> None:
@@ -27,18 +29,21 @@ class Reasons:
         is_edit = displaced and not records.met[displaced] and kind.name in records.digests
         if not (is_edit or self._is_reused) or not self._is_named(task):
             return
+        reason = self.for_unknown(task)
+        if not (reason == DEPENDS and self._is_reused and self._explained):
+            self.say(task, reason)
+
+    def for_unknown(self, task: int) -> str:
+        graph, digests = self._graph, self._records.digests
+        kind = graph.kinds[graph.tasks.kind[task]]
         producers = (graph.versions.producer[v] for v in graph.inputs(task) if v > 0)
-        if kind.name not in records.digests:
-            reason = "runs: it is new"
-        elif kind.digest not in records.digests[kind.name]:
-            reason = "runs again: its code, code that it calls, or the environment has changed"
-        elif not all(graph.tasks.record[one] or graph.tasks.constant[one] for one in producers):
-            if self._is_reused and self._explained:
-                return
-            reason = "runs: it depends on a task that is not skipped"
-        else:
-            reason = "runs: no done call has the same code, arguments and inputs"
-        self.say(task, reason)
+        if kind.name not in digests:
+            return "runs: it is new"
+        if kind.digest not in digests[kind.name]:
+            return "runs again: its code, code that it calls, or the environment has changed"
+        if not all(graph.tasks.record[one] or graph.tasks.constant[one] for one in producers):
+            return DEPENDS
+        return "runs: no done call has the same code, arguments and inputs"
 
     def say(self, task: int, reason: str) -> None:
         if (site := self._graph.tasks.site[task]) not in self._explained and self._is_named(task):

@@ -44,7 +44,9 @@ class Resume:
         self._graph, self._records = graph, Records(graph.fingerprints, graph.extents, graph.orders)
         self._ledger, self._outbox = ledger, outbox
         self._levels = Levels(self._records, ledger)
-        self._reasons = Reasons(graph, self._records, outbox, is_reused=since > 1)
+        self.reasons = Reasons(graph, self._records, outbox, is_reused=since > 1)
+        #: Told of each call that cannot take its record, and why.
+        self.on_refusal: Callable[[int, str], None] = self.reasons.say
         self._new_constants: set[int] = set()  # Outputs of those that are not skipped.
         self._shift = 0  # From the last skipped call's number to its record's place.
         self._shed = 1  # Records that had a place before this one, and were not met, are freed.
@@ -79,7 +81,7 @@ class Resume:
         graph.blobs.resuming = any(found) or rows.start + self._shift < records.end_place
         if not graph.blobs.resuming:
             for task in rows if self._since > 1 else ():
-                self._reasons.unknown(task, task + self._shift)
+                self.reasons.unknown(task, task + self._shift)
             self._note_constants(rows)
             return False
         scatter(records.met, found, repeat(1, len(found)))
@@ -197,13 +199,13 @@ class Resume:
     def _skips(self, task: int, record: int, inputs: list[int], is_valid: bool) -> int:
         graph, records = self._graph, self._records
         if not record:
-            self._reasons.unknown(task, task + self._shift)
+            self.reasons.unknown(task, task + self._shift)
             return False
         self._shift = records.place[record] - task
         reason = "" if is_valid else self._why_not(task, record, inputs)
         if seen := records.seen.get(record):
             if not reason and seen.limits == self._limits(task) and records.is_whole(record):
-                self._reasons.say(task, _FAILS_AGAIN)
+                self.reasons.say(task, _FAILS_AGAIN)
                 self._standing.add(task)
                 if seen.crash:
                     graph.crashes[task] = seen.crash
@@ -213,7 +215,7 @@ class Resume:
         elif not reason:
             return True
         else:
-            self._reasons.say(task, f"runs again: {reason}")
+            self.on_refusal(task, f"runs again: {reason}")
         graph.tasks.record[task] = 0
         records.free(record)
         if records.batch[record] != VOID:  # Its inputs may come back, but its results are gone.

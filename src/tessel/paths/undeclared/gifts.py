@@ -18,6 +18,7 @@ from tessel.paths.undeclared.keepers import keeping_of
 from tessel.paths.undeclared.order import Order
 from tessel.paths.undeclared.past import Held, Past
 from tessel.protocol.script import Redo, Report
+from tessel.protocol.wording import as_text
 from tessel.trees import sights
 from tessel.trees.sights import FOLDER, MISSING, Shape, Sight
 from tessel.trees.tree import Buffer, Packed, Tree, pack_one
@@ -200,6 +201,7 @@ class Gifts:
                     report.site, None, f"now runs in order, since it uses {shown(each.path)}"
                 )
         cause, path = stale[0].cause, shown(stale[0].path)
+        self._redo.cause = as_text(f"${stale[0].path}" if cause is Cause.LOGIN else path)
         if cause is Cause.LOGIN:
             self._tell(report.site, cause, _OTHER_LOGIN.format(stale[0].path))
         elif not (stale[0].old and self._past.replaces_nothing(stale[0].path, report.ticket)):

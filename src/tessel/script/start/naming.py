@@ -32,7 +32,9 @@ def wanted_by(options: RunOptions) -> Wanted:
     )
 
 
-def start_embedded(wanted: Wanted, supply: Supply | None = None) -> embedded.Embedded:
+def start_embedded(
+    wanted: Wanted, supply: Supply | None = None, *, only_looks: bool = False
+) -> embedded.Embedded:
     """Each embedded job has a cluster to itself, so it is chosen before any head runs."""
     jobs = [
         job._replace(folder=_folder_in_records(path, wanted.folder))
@@ -43,7 +45,9 @@ def start_embedded(wanted: Wanted, supply: Supply | None = None) -> embedded.Emb
     while True:
         name = job_names.choose(wanted, jobs, _notify)
         try:
-            return embedded.Embedded(name, wanted.folder, wanted.title, supply)
+            return embedded.Embedded(
+                name, wanted.folder, wanted.title, supply, only_looks=only_looks
+            )
         except embedded.Busy:
             if not any(job.kept and job.name == name for job in jobs):
                 raise

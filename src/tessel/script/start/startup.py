@@ -64,7 +64,7 @@ def start_session(options: RunOptions) -> "Session":
         options = options._replace(cluster=options.cluster.absolute())
         Cluster(options.cluster).settings()  # type: ignore[arg-type]
     with observer.paused():
-        master = masters.start()
+        master = masters.start(is_dry=bool(options.dry_run))
 
     from tessel.script.session import Session
     from tessel.script.start import software

@@ -40,8 +40,11 @@ class Source(NamedTuple):
 
 
 class Shelf:
-    def __init__(self, folder: str, sights: Sights, leftovers: Callable[[], list[str]]) -> None:
-        """`leftovers` gives the tops of all that undone runs had left."""
+    def __init__(
+        self, folder: str, sights: Sights, leftovers: Callable[[], list[str]], is_dry: bool = False
+    ) -> None:
+        """`leftovers` gives the tops of all that undone runs had left. A dry run takes none."""
+        self._is_dry = is_dry
         self._folder, self._sights, self._leftovers = folder, sights, leftovers
         self._room = int(shutil.disk_usage(folder).free * _SHARE_OF_ROOM)
         self._large: dict[str, str] | None = None
@@ -121,7 +124,7 @@ class Shelf:
 
     def _place(self, output: Output, source: Source) -> Output:
         path = output.path
-        if output.sight:
+        if output.sight and not self._is_dry:
             files.move(source.path, path)
             os.utime(path)
         elif stat.S_ISREG(output.mode):
@@ -134,7 +137,7 @@ class Shelf:
         if not output.sight:
             return output
         self._sights.note_replayed(path, output.sight)
-        return self._spare(output, lstat(path))
+        return output if self._is_dry else self._spare(output, lstat(path))
 
     def _spare(self, output: Output, status: stat_result) -> Output:
         if self._take_room(status.st_size):

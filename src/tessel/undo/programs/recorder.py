@@ -150,7 +150,7 @@ class Recorder:
         given = None if command.stdin is None else Input(command.stdin, self._reads)
         start, now = self._log[Head.LENGTH], self._now()
         call = Call(name, command, next(self._numbers), start, now, given)
-        call.is_merged = is_merged
+        call.is_merged, call.may_be_recorded = is_merged, not self._run.is_dry
         for own, (descriptor, is_scripts) in sinks.items():
             copy = self._draft(call, own)
             try:
@@ -280,7 +280,7 @@ class Recorder:
 
     @cached_property
     def _shelf(self) -> Shelf:
-        return Shelf(self._folder, self._sights, self._run.all_leftovers)
+        return Shelf(self._folder, self._sights, self._run.all_leftovers, self._run.is_dry)
 
     @cached_property
     def _relay(self) -> Relay:
