@@ -74,6 +74,27 @@ def dashboard_of(person):
             return response.read().decode()
 
 
+def test_an_account_looks_back_only_at_its_own_jobs(folder, root, ann, bob):
+    failing = "import tessel\nopen('out', 'w').close()\ntessel.task(int)('embargoed')"
+    with root.running("--nodes=2", "--slots=1"):
+        root.admit(ann), root.admit(bob)
+        with ann.start_script(failing) as run:
+            assert run.wait() == 1
+        bob.run_script(WHO)
+    [job] = ann.jobs()
+    assert "embargoed" in ann.tessel("failed", job["id"]) and "study.py:2" in ann.tessel(
+        "how", "out"
+    )
+    assert bob.jobs() == []
+    for path in ann.home, ann.work, ann.home / ".tessel":
+        path.chmod(0o755)
+    for home in bob.env["TESSEL_HOME"], ann.env["TESSEL_HOME"]:
+        bob.env["TESSEL_HOME"] = home
+        for command in "failed", "cost":
+            assert "has a logbook in" in bob.refusal(command, job["id"])
+        assert "no run in" in bob.refusal("how", ann.work / "out")
+
+
 def test_two_accounts_with_their_own_numpy_run_at_once_and_stay_apart(folder, root, ann, bob):
     with root.running("--nodes=2", "--slots=2", f"--local={folder}/local"):
         (root.cluster / "key").chmod(0o644)  # It is out of reach so far, and must stay so.
