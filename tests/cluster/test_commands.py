@@ -242,7 +242,7 @@ def test_a_large_cluster_lists_only_the_nodes_in_trouble(capsys):
 
 def test_every_command_has_help():
     names = re.findall(r"^  (\w+)", tessel("--help"), re.MULTILINE)
-    assert len(names) == 21
+    assert len(names) == 24
     for name in names:
         assert tessel(name, "-h").startswith(f"usage: tessel {name}")
     assert re.fullmatch(r"tessel [\d.]+\w*\n", tessel("--version"))
