@@ -6,7 +6,7 @@ import socket
 
 import pytest
 
-from tests.support.commands import TESSEL, Command
+from tests.support.commands import TESSEL, Command, wait_until
 from tests.support.scripts import ORACLE, assert_same, read_files, write_files
 from tests.support.stores import stores_of
 
@@ -140,6 +140,9 @@ def test_a_caught_failure_stands_and_values_that_were_freed_are_counted(desk):
         os.path.exists("go") or os._exit(3)
     """)
     desk.run(status=3)
+    wait_until(lambda: desk.json("cost")["runs"][0]["state"] == "stopped", "its master's end")
+    wait_until(lambda: state_of(desk)[0][0]["state"] == "stopped", "the heads to hear of that")
+    assert dry(desk).endswith("ends the run with SystemExit: 3.\n")
     desk.edit("look(state, 0)", "look(state, 1)")
     (desk.folder / "go").touch()
     text = dry(desk)

@@ -50,6 +50,7 @@ def main() -> None:
             posix._exit(0)  # The one in `os` would finish the session first.
 
         session.finish = finish  # type: ignore[method-assign]
+        session.is_resumable = False  # So `os._exit` comes there too.
         rehearsal.end_before_being_seen()
 
     runner.run(pickle.loads((folder / OPTIONS).read_bytes()), on_start)
