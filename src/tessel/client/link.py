@@ -32,7 +32,6 @@ from tessel.client.tidying import Tidying
 from tessel.launch.masters import Master
 from tessel.protocol import script as wire
 from tessel.protocol.deeds import Deed, Deeds
-from tessel.protocol.fields import Alias, Replaced
 from tessel.protocol.files import LateWrite, Lend, Loan, Reclaim, Small, Stage, Staged
 from tessel.protocol.framing import Channel, Message
 from tessel.protocol.insight import Doing, Observe, Snapshot
@@ -43,7 +42,7 @@ from tessel.protocol.sizes import format_size
 from tessel.protocol.wording import as_text
 from tessel.protocol.work import HAS_THREADS, Define, Kind, Part, Setup, Trial
 from tessel.store import recipes
-from tessel.store.parts import Buffer, checksum, make_part, read_private
+from tessel.store.parts import Buffer, make_part, read_private
 from tessel.system.conditions import Condition
 
 DEFAULT_WINDOW_BYTES = 768 * 10**6
@@ -121,8 +120,6 @@ class Link(Batch):
         self._on_progress, self._before_blocking = on_progress, before_blocking
         self._before_waiting, self._layers_of = before_waiting, layers_of
         self.is_reusable = keep > 0
-        #: Whether a later run of this job may have other arguments.
-        self.may_vary = self.is_reusable or job.is_named
         #: These four are called on a background thread.
         self.on_snapshot: Callable[[Snapshot], None] = lambda snapshot: None
         self.on_recorded: Callable[[int], None] = lambda length: None  #: Of the ledger.
@@ -145,7 +142,6 @@ class Link(Batch):
         self._lent: deque[int] = deque()
         #: A scratch file's version will be dropped, unless one of its own tasks names its path.
         self.lend: Callable[[int], None] = self._lent.append
-        self._aliases: deque[Alias] = deque()
         self._deeds: deque[Deed] = deque()
         #: For the logbook. It goes with the next batch, and is safe on any thread.
         self.mention: Callable[[Deed], None] = self._deeds.append
@@ -198,10 +194,6 @@ class Link(Batch):
     ) -> int:
         self.drops.before_call()
         return Batch.submit(self, kind, site, arguments, inputs, outputs)
-
-    def alias(self, arguments: bytes, known: bytes, replaced: Replaced) -> None:
-        """Have the next call, which has these arguments, be known by others."""
-        self._aliases.append(Alias(self.next_ticket, checksum(arguments), known, replaced))
 
     def define(self, kind: Kind) -> int:
         """Introduce a task function, and return its number."""
@@ -326,15 +318,12 @@ class Link(Batch):
 
     def note(self, key: str, value: bytes) -> None:
         """Record a few bytes durably. The job's later runs find them in `ready().notes`."""
-        self.send_note(key, value, request := next(self._requests))
-        self._await_answer(request)
-
-    def send_note(self, key: str, value: bytes, request: int = -1) -> None:
-        """The same, without waiting. It is recorded no later than any call that follows."""
+        request = next(self._requests)
         with self._sending:
             for piece in wire.note_pieces(key, value):
                 self._send(piece)
             self._send(wire.Note(request, key), after_batch=True)
+        self._await_answer(request)
 
     def let_stand(self, tickets: list[int]) -> None:
         """Have these tasks fail in the same way in the job's later runs, unless `retry` follows."""
@@ -489,7 +478,7 @@ class Link(Batch):
             self._untold.append(dropped + [version for version, _ in replaced])
         calls = self._calls[:]
         del self._calls[: len(calls)]
-        parts = calls, dropped, replaced, lent, take_all(self._aliases)
+        parts = calls, dropped, replaced, lent
         messages: list[Message] = [wire.Submit(*parts)] if any(parts) else []
         deeds = take_all(self._deeds) if self._deeds else []
         return messages + [Deeds(deeds[at : at + _DEEDS]) for at in range(0, len(deeds), _DEEDS)]

@@ -18,7 +18,6 @@ from dataclasses import dataclass, field
 from tessel.core.attempts import Stage, Unit
 from tessel.core.columns import gather
 from tessel.core.copies import Copies, Pack
-from tessel.core.fields import uses_in
 from tessel.core.graph import Graph
 from tessel.core.hosts import Host
 from tessel.core.ledger import Done, Ledger
@@ -431,8 +430,6 @@ class Commits:
             done.bases = self._bases_of(unit)
         if self._graph.has_grounds:
             done.grounds = [(t, ground) for t in tasks if any(ground := self._graph.ground(t))]
-        if self._graph.aliases or (unit.outcome and unit.outcome.unread):
-            done.field_uses = uses_in(unit, tasks, self._graph)
         batch.units.append(done)
         self._recording.append((unit, again))
 

@@ -19,7 +19,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import accumulate, chain, compress, groupby, islice, repeat
 
-from tessel.core.aliases import Aliases
 from tessel.core.blobs import Blobs
 from tessel.core.columns import fill, gather, runs, write
 from tessel.core.extents import Extents
@@ -75,7 +74,6 @@ class Graph:
         self.arguments, self.orders = Arguments(), Orders()
         self.extents, self.blobs = extents, blobs
         self.fingerprints = Fingerprints(self.tasks, self.versions, self.edges, blobs)
-        self.aliases = Aliases(self.tasks)
         self.root = 0  #: A hash of the job's folder. It is the context of a task that names that.
         self.kinds: list[Kind] = []
         self.sizes: list[Size] = []  #: By kind.
@@ -180,14 +178,13 @@ class Graph:
         if pure := {kind for kind in counts if self.kinds[kind].is_pure}:
             for at in compress(range(len(rows)), map(pure.__contains__, kinds)):
                 self.tasks.constant[rows[at]] = max(inputs[at], default=0) <= 0
-        known = self.aliases.apply(rows, arguments) if self.aliases else arguments
         if self.has_grounds and any(map(ground.is_in, arguments)):
-            bare, fewer, _ = zip(*map(ground.split, known, inputs), strict=True)
+            bare, fewer, _ = zip(*map(ground.split, arguments, inputs), strict=True)
             self._describe(kinds, sites, bare, fewer, list(chain.from_iterable(fewer)), outputs)
             self.fingerprints.derive(rows, digests, bare)
             self._describe(kinds, sites, arguments, inputs, read, outputs)
         else:
-            self.fingerprints.derive(rows, digests, known)
+            self.fingerprints.derive(rows, digests, arguments)
         fill(self.versions.references, range(tickets[0], tickets[-1]), 1)
         done = skips(rows, inputs)
         self.count = rows.stop

@@ -13,7 +13,6 @@ import msgspec
 from tessel.core.hosts import Halt
 from tessel.core.seen_times import SeenTimes
 from tessel.core.step import Outbox
-from tessel.protocol.fields import Fields
 from tessel.protocol.ground import Ground
 from tessel.protocol.nodes import Extent
 from tessel.protocol.script import Answer
@@ -24,15 +23,6 @@ FORMAT, _POSITIONAL_FORMAT = 2, 1
 ANSWER_LEVEL = 3
 ENTRY_BYTES = 1_000_000 - 2
 _FIRST, _LAST = 1, 2
-
-
-class FieldUse(msgspec.Struct, array_like=True, gc=False):
-    """Tasks of one function that are alike in their use of fields."""
-
-    name: str
-    digest: int
-    tasks: list[int]
-    fields: Fields
 
 
 class Done(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -54,7 +44,6 @@ class Done(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     bases: list[tuple[int, list[int]]] = []  #: Its extents that are recipes, each with its bases.
     times: list[tuple[int, SeenTimes]] = []  #: Tasks that may have read those of their inputs.
     orders: list[tuple[int, bytes]] = []  #: By task; see `tessel.core.orders`.
-    field_uses: list[FieldUse] = []
 
 
 class Seen(msgspec.Struct, array_like=True, gc=False):

@@ -165,7 +165,6 @@ class Master:
         match message:
             case script.Submit(calls, dropped, replaced, lent):
                 first, skipped = graph.count, graph.skipped
-                graph.aliases.expect(message.aliases)
                 needs = graph.submit(calls, self.resume.skips)
                 if self.keeping:
                     self.keeping.pin()

@@ -29,7 +29,6 @@ class Tasks(Table):
     arguments: Column
     edges: Column
     fingerprint: Column
-    alias: Column  #: Its number in `Aliases`, or 0.
     constant: Column  #: If it is one, what its outputs are known by; see `fingerprints`.
     record: Column  #: The earlier run's record that it was skipped for,
     epoch: Column  #: and the last run that ran that.
@@ -49,7 +48,7 @@ class Tasks(Table):
     LAYOUT: ClassVar = {
         **dict.fromkeys(("kind", "site", "ticket", "edges", "epoch", "waiting", "cause"), "i"),
         **dict.fromkeys(("successor", "depth", "strand", "reach", "record"), "i"),
-        **dict.fromkeys(("pace", "floor", "last_user", "alias"), "i"),
+        **dict.fromkeys(("pace", "floor", "last_user"), "i"),
         "arguments": "q",
         "level": "q",
         "order": "q",

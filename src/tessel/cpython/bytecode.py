@@ -36,7 +36,6 @@ class Summary(NamedTuple):
     compared: frozenset[str]  #: Globals and attributes that are an operand of `is` or `==`.
     imports: list[tuple[str, int, tuple[str, ...]]]  #: Module, level and `from` names.
     inner_functions: list[CodeType]
-    assigned: frozenset[str]  #: Attributes.
 
 
 #: The attributes that any code which has been summarized, as each task's is, assigns to.
@@ -46,7 +45,7 @@ assigned: set[str] = set()
 @functools.cache
 def summarize(code: CodeType) -> Summary:
     steps = list(_meaningful(code))
-    assigned.update(stored := frozenset(s.argval for s in steps if s.opname == "STORE_ATTR"))
+    assigned.update(step.argval for step in steps if step.opname == "STORE_ATTR")
     inner = [constant for constant in code.co_consts if isinstance(constant, CodeType)]
     parts = [summarize(constant) for constant in inner]
     used = [step.argval for step in steps if step.opname in _GLOBAL_USES]
@@ -70,7 +69,6 @@ def summarize(code: CodeType) -> Summary:
         frozenset(_compared(steps)).union(*(part.compared for part in parts)),
         imports + [statement for part in parts for statement in part.imports],
         functions + [function for part in parts for function in part.inner_functions],
-        stored.union(*(part.assigned for part in parts)),
     )
 
 

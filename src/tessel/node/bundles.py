@@ -176,7 +176,6 @@ def _merge(pieces: list[tuple[list[int], Finished]]) -> Finished:
         went_outside=any(outcome.went_outside for outcome in outcomes),
         timed=dict(pair for outcome in outcomes for pair in outcome.timed.items()),
         orders=dict(pair for outcome in outcomes for pair in outcome.orders.items()),
-        unread=[pair for outcome in outcomes for pair in outcome.unread],
         rooted=[version for outcome in outcomes for version in outcome.rooted],
         placed=[ticket for outcome in outcomes for ticket in outcome.placed],
         raised=[ticket for outcome in outcomes for ticket in outcome.raised],

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 
 import msgspec
 
-from tessel.protocol.fields import Alias
 from tessel.protocol.files import LateWrite, Lend, Loan, Reclaim, Small, Stage, Staged
 from tessel.protocol.framing import Message, Record
 from tessel.protocol.insight import Observe, Snapshot
@@ -57,7 +56,6 @@ class Submit(Message):
     replaced: list[tuple[int, int]] = msgspec.field(default_factory=list)
     #: Scratch files that it will drop unless their tasks' reports name them. See `core/loans.py`.
     lent: list[int] = msgspec.field(default_factory=list)
-    aliases: list[Alias] = msgspec.field(default_factory=list)
 
 
 class Fetch(Message):

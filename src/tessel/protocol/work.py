@@ -77,7 +77,6 @@ class Kind(Record):
     gpus: int | None = None  #: With None, it claims none and sees all that its node does.
     duration: float = 0.0  #: The seconds that the user expects a call to take, or 0.
     nodes: int = 0  #: How many whole ones a call takes. Its other claims are then for each.
-    watches_fields: bool = False  #: See `tessel.protocol.fields`.
 
     @property
     def size(self) -> "Size":
@@ -277,8 +276,6 @@ class Outcome(Record):
     orders: dict[int, bytes] = msgspec.field(default_factory=dict)
     is_kept: bool = False  #: Its worker is to run nothing but `Trial.AFTER_OTHERS`.
     sample: bytes = b""  #: A trial's; see `values.residue`.
-    #: Each `Fields.unread`, with the tickets of its calls.
-    unread: list[tuple[str, list[int]]] = msgspec.field(default_factory=list)
 
 
 class Finished(Message):

@@ -34,7 +34,6 @@ from tessel.paths.describe import UnusualPaths
 from tessel.paths.operands import SETS_PERMISSIONS
 from tessel.paths.path_containers import take_apart
 from tessel.paths.undeclared import hints
-from tessel.protocol.fields import UNREAD_NOTE
 from tessel.script.printing import collectors
 from tessel.script.printing.output import Output
 from tessel.script.replays import Replays
@@ -57,7 +56,6 @@ from tessel.values.calls import (
 from tessel.values.catalog import catalog
 from tessel.values.encoder import Encoder
 from tessel.values.marks import Recorder, Slot
-from tessel.values.settings import Aliases
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
@@ -128,8 +126,6 @@ class Submitter:
         self.salvage = Salvage(link, waiter.objects)
         self._reader = Reader(waiter.objects, self.verdicts)
         self.packer = Packer(link, self._reader.refer, waiter.aliases.note_call, state.current)
-        if link.may_vary or link.has_earlier_note(UNREAD_NOTE):
-            self.packer.aliases = Aliases(lambda: link.ready().notes, link.send_note)
         link.on_dropped.append(self.packer.holdings.forget)
         replay = self.packer.task(builtin.replay, results=0)
         self.replays = Replays(link, replay, sites, output)

@@ -20,7 +20,6 @@ from itertools import starmap
 from types import FunctionType
 from typing import Any, Protocol
 
-from tessel.protocol.fields import Replaced
 from tessel.protocol.work import Kind
 from tessel.values import (
     builtin,
@@ -47,7 +46,6 @@ from tessel.values.lifted import is_lifted
 from tessel.values.marks import Blob
 from tessel.values.nodes import Node
 from tessel.values.program import Options, Program, never
-from tessel.values.settings import Aliases
 from tessel.values.tables import TableEncoder, stands_alone
 
 MAX_INLINE_BYTES = 4096
@@ -71,7 +69,6 @@ _TABLE, _BLOCKS, _STATE = 5, 6, 10  # Positions in a call.
 class Link(Protocol):
     @property
     def drop(self) -> Callable[[int], None]: ...
-    def alias(self, arguments: bytes, known: bytes, replaced: Replaced) -> None: ...
     def define(self, kind: Kind) -> int: ...
     def put(self, buffers: Sequence[codec.Buffer]) -> int: ...
     def submit(
@@ -99,7 +96,6 @@ class Packer:
         self.link, self.refer, self.note = link, refer, note
         self._program = functools.partial(Program, self.define, refer, capture)
         self.holdings = Holdings()
-        self.aliases: Aliases | None = None  #: Set it before the first call, if at all.
         self._programs: dict[tuple[Any, ...], Program | None] = {}
         self._kinds: dict[tuple[int, Options], int] = {}
         self._blobs: dict[tuple[int, int], Blob] = {}  # By checksum and size, oldest use first.
@@ -130,7 +126,6 @@ class Packer:
             limits = options.cores, options.memory, options.timeout, options.retries
             kind = Kind(name, digest, code, *limits, is_pure=name in _PURE)
             kind.gpus, kind.nodes, kind.duration = options.gpus, options.nodes, options.duration
-            kind.watches_fields = self.aliases is not None
             self._kinds[key] = self.link.define(kind)
         return self._kinds[key]
 
@@ -297,14 +292,9 @@ class PackedTask:
             checksums = self._move_blocks(encoder, table, blocks, blobs, len(inputs))
         if encoder.outermost:
             checksums = checksums | _sealed_checksums(encoder, call, blobs)
-        spilled: Sequence[codec.Buffer] = ()
         if encoder.tables or (data := _dumps_if_inline(call)) is None:
-            spilled = self._spill(call, encoder, blobs, len(inputs))
+            self._spill(call, encoder, blobs, len(inputs))
             data = codec.dumps(call)
-        if aliases := self.packer.aliases:
-            values = [*starmap(definitions.read, found.dynamic.values()), *args, *kwargs.values()]
-            if alias := aliases.of(program, call, values, encoder.numbers, spilled):
-                self.packer.link.alias(data, *alias)
         if blobs:
             inputs += [blob.version for blob in blobs]
         results = program.options.results
@@ -363,17 +353,13 @@ class PackedTask:
                 checksums[number] = blobs[-1].checksum
         return checksums
 
-    def _spill(
-        self, call: list[Any], encoder: TableEncoder, blobs: list[Blob], first: int
-    ) -> list[codec.Buffer]:
-        """Move each large argument into a blob of its own, where it can recur. Return them."""
-        spilled: list[codec.Buffer] = []
+    def _spill(self, call: list[Any], encoder: TableEncoder, blobs: list[Blob], first: int) -> None:
+        """Move each large argument into a blob of its own, where it can recur."""
 
         def spill(node: Node) -> Node:
             data = encoder.splice(codec.dumps(node))
             if len(data) < INLINE_BYTES:
                 return node
-            spilled.append(data)
             blobs.append(self.packer.blob(data))
             return nodes.SPILLED, first + len(blobs) - 1
 
@@ -385,7 +371,6 @@ class PackedTask:
             list(map(spill, positional)),
             keywords and {name: spill(node) for name, node in keywords.items()},
         )
-        return spilled
 
 
 def _keep_originals(

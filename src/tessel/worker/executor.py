@@ -14,7 +14,7 @@ import time
 import traceback
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -54,7 +54,6 @@ from tessel.worker import failures, imported, joining, origins
 from tessel.worker.appends import appended_to
 from tessel.worker.arguments import Arguments, JoinedArguments
 from tessel.worker.defaults import Defaults
-from tessel.worker.fields import Watch
 from tessel.worker.files.read_once import READ_ONCE, orders_for
 from tessel.worker.files.sandbox import Sandbox
 from tessel.worker.files.view import View
@@ -68,7 +67,6 @@ from tessel.worker.stragglers import MIN_SECONDS, Stragglers
 from tessel.worker.versions import Versions
 
 _BOUND, _BLOCKS, _DESCRIPTION, _STATE = 1, 6, 7, 10  # Positions in a call.
-T = TypeVar("T")
 _clock, _libraries = time.perf_counter, compiled.LIBRARIES
 
 
@@ -109,7 +107,6 @@ class Executor:
         self._marks: dict[int, literals.Constant] = {}  # For its outputs.
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
-        self._watch: Watch | None = None
         self._guest = Guest(self._view.enter_directory, self._discard)
         self._residue = Residue(self._guest.carried, self._view)
         self._variables, self.private = self._residue.variables, self._residue.private
@@ -216,7 +213,7 @@ class Executor:
         recorder.borrowed.clear()
         if self._bound is not None:
             self._bound.unbind()
-        self._arguments = self._bound = self._watch = None
+        self._arguments = self._bound = None
 
     def _discard(self) -> None:
         self._capture.take()
@@ -243,7 +240,6 @@ class Executor:
         except BaseException as error:
             self._fail(call, errors.raised[0] if errors.raised else error)
             failed = True
-        self._watch = None
         if self._arguments is not None:
             self._residue.entries.bring(tuple)
             self._arguments.release(reusable=not failed)
@@ -296,8 +292,6 @@ class Executor:
         kwargs = arguments.kwargs and {
             name: value for name, value in arguments.kwargs.items() if not name.startswith(UNPASSED)
         }
-        if self._kinds[call.kind].watches_fields and not program.caches:
-            self._watch = Watch([*arguments.bound, *arguments.args, *arguments.kwargs.values()])
         result = self._call(program, function, arguments.args, kwargs)
         arguments.verify()  # While its files are there, for what a lazy argument has loaded.
         if self._in_sandbox or self._view_state[0]:
@@ -311,12 +305,6 @@ class Executor:
         del result
         matching = self._review(call, program, arguments, groups)
         self._store(call, program, groups, matching)
-        if self._watch:
-            self._outputs.unread.setdefault(self._watch.unread(), []).append(call.ticket)
-
-    def _watching(self, function: Callable[..., T], *arguments: Any) -> T:
-        """Call something that may run the task's code, such as a generator that it returned."""
-        return self._watch.around(function, *arguments) if self._watch else function(*arguments)
 
     def _attempt_plain(self, call: Call, program: Program, args: tuple[Any, ...]) -> None:
         """Run a call that has only atoms for arguments, and one result."""
@@ -415,8 +403,6 @@ class Executor:
             replayer.before_task(program.names, [*program.values(), function, args, kwargs])
         if settings.watched:
             settings.begin_task()
-        if watch := self._watch:
-            watch.begin()
         self._gauge.enter(measured=program.has_memory_limit)
         self._began, _touches.is_on = _clock(), True
         try:
@@ -435,8 +421,6 @@ class Executor:
                 _touches.is_on = True
                 may_have_started |= self._stragglers.await_joined(program.name)
                 _touches.is_on = False
-            if watch:
-                watch.end()
             note_walk()
             if _touches.count or self._variables.given or _import_reads:
                 self._residue.note_variables()
@@ -484,7 +468,7 @@ class Executor:
     def _results(self, program: Program, result: Any) -> list[list[Any]]:
         if not program.split:
             return [[result]] * program.results
-        values = self._watching(list[Any], result) if hasattr(result, "__iter__") else None
+        values = list(result) if hasattr(result, "__iter__") else None
         if values is None or len(values) != program.results:
             got = f"a {type(result).__name__}" if values is None else f"{len(values)} values"
             raise ValueError(f"the task declares returns={program.results}, but returned {got}")
@@ -570,7 +554,7 @@ class Executor:
 
     def _encode(self, group: list[Any]) -> codec.Encoding:
         with literals.singling_out(self._marks):
-            encoding = self._watching(codec.named_encoding, group, None, immutables.running)
+            encoding = codec.named_encoding(group, None, immutables.running)
         if self._has_scratch:
             self._sandbox.search(encoding)
         return encoding

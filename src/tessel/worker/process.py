@@ -204,7 +204,6 @@ def _finished(unit: _Unit, outcome: Outcome, parts: list[Part]) -> Finished:
     outcome.placed = unit.outputs.placed[:]
     outcome.went_outside = bool(_take_outings())
     outcome.timed = unit.outputs.timed.copy()
-    outcome.unread = [(keys, each[:]) for keys, each in unit.outputs.unread.copy().items()]
     outcome.orders = unit.outputs.orders.copy()
     outcome.rooted = unit.outputs.rooted[:]
     outcome.raised = unit.outputs.raised[:]

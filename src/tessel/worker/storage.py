@@ -206,7 +206,6 @@ class Outputs:
         self.placed: list[int] = []  #: As in an `Outcome`.
         self.rooted: list[int] = []
         self.timed: dict[int, bool] = {}
-        self.unread: dict[str, list[int]] = {}
         self.orders: dict[int, bytes] = {}
         self.raised: list[int] = []
         self.is_doubtful = False

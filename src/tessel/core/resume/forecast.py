@@ -54,7 +54,6 @@ class Forecaster:
     def submit(self, message: script.Submit) -> None:
         graph, first = self.graph, self.graph.count
         self._why += array("I", [0]) * len(message.calls)
-        graph.aliases.expect(message.aliases)
         needs = graph.submit(message.calls, self._resume.skips)
         for task in range(first, graph.count):
             if graph.tasks.state[task] < DONE:

@@ -13,12 +13,10 @@ from typing import ClassVar
 from tessel.core.columns import Column, Table, fill, gather, joined, scatter, write
 from tessel.core.copies import Copies, Pack
 from tessel.core.extents import FREED, Extents
-from tessel.core.fields import Habits
 from tessel.core.fingerprints import Fingerprints
-from tessel.core.ledger import Batch, Done, FieldUse, Seen
+from tessel.core.ledger import Batch, Done, Seen
 from tessel.core.orders import Orders
 from tessel.core.seen_times import SeenTimes
-from tessel.protocol.fields import Fields
 from tessel.protocol.ground import Ground
 
 #: The `batch` of a record that may not be used, and of record 0, which stands for none.
@@ -69,14 +67,13 @@ class Records(Table):
     epoch: Column  #: Of the last run that ran it, if only to make an output again.
     context: Column  #: 0 unless its results may depend on that.
     timed: Column  #: Its position in `times`.
-    fielded: Column  #: And in `fields`.
     order: Column  #: As in `Tasks`.
     place: Column  #: Its task number in its own run.
     under: Column  #: The record that had that place before.
     met: Column  #: Whether it has met its call, or never can.
 
     LAYOUT: ClassVar = {
-        **dict.fromkeys(("first", "batch", "epoch", "place", "under", "timed", "fielded"), "i"),
+        **dict.fromkeys(("first", "batch", "epoch", "place", "under", "timed"), "i"),
         "context": "Q",
         "order": "q",
         "met": "B",
@@ -92,8 +89,6 @@ class Records(Table):
         self.digests: defaultdict[str, set[int]] = defaultdict(set)  #: Of code, by name.
         self.grounds: dict[int, Ground] = {}  #: Of those that did not run on bare ground.
         self.times: list[SeenTimes | None] = [None]
-        self.fields, self.habits = [Fields()], Habits()
-        self._field_numbers = {Fields(): 0}
         self.varying: set[str] = set()  #: Names of functions.
         self.seen: dict[int, Seen] = {}  #: The failures that calls can find.
         self._failed: set[int] = set()  # While loading: the others.
@@ -147,8 +142,6 @@ class Records(Table):
             by_task = dict(zip(tasks, new, strict=True))
             for task, note in orders:
                 self.order[by_task[task]] = self._orders.add(note)
-        if uses := [use for unit in batch.units for use in unit.field_uses]:
-            self._add_fields(uses, dict(zip(tasks, new, strict=True)))
         if self.count > self._evicted_at + _EVICTED_AFTER:
             self._evicted_at = self.count
             self.evict()
@@ -232,15 +225,6 @@ class Records(Table):
         self.results.evict()
         self.places.evict()
         self._orders.evict()
-
-    def _add_fields(self, uses: list[FieldUse], by_task: dict[int, int]) -> None:
-        for use in uses:
-            self.habits.add(use)
-            number = self._field_numbers.setdefault(use.fields, len(self.fields))
-            if number == len(self.fields):
-                self.fields.append(use.fields)
-            for task in use.tasks:
-                self.fielded[by_task[task]] = number
 
     def _place(self, new: range, tasks: list[int]) -> None:
         self.end_place = max(self.end_place, max(tasks, default=0) + 1)

@@ -26,11 +26,9 @@ from tessel.core.resume.reasons import Reasons
 from tessel.core.resume.records import VOID, Records, Results
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE
-from tessel.protocol.fields import UNREAD_NOTE
 from tessel.protocol.ground import Ground
 from tessel.protocol.job_names import EARLIER_RELEASE
 from tessel.protocol.script import FILES_NOTE
-from tessel.protocol.wording import some_of
 
 _LEFT_NOTE = "left.1."
 _FAILS_AGAIN = "is not tried again: the script had seen it fail before it was stopped"
@@ -72,8 +70,6 @@ class Resume:
         if notice := self._levels.settle(old_results):
             self._outbox.notify(notice)
         self._records.count_references()
-        if habits := self._records.habits.note():
-            self.notes[UNREAD_NOTE] = habits
         self._graph.blobs.resuming = self._records.count > 1
 
     def skips(self, rows: range, inputs: Sequence[list[int]]) -> list[int] | bool:
@@ -93,7 +89,6 @@ class Resume:
         are_plain = not (records.varying or any(gather(records.context, known)))
         are_plain &= not (graph.has_grounds and any(map(any, map(graph.ground, rows))))
         are_plain &= not any(gather(records.timed, known))
-        are_plain &= not (graph.aliases or any(gather(records.fielded, known)))
         are_plain &= records.grounds.keys().isdisjoint(known)
         are_plain &= records.seen.keys().isdisjoint(known)
         are_valid = are_plain and self._read_the_same(known, list(compress(inputs, found)))
@@ -238,9 +233,6 @@ class Resume:
             return "an earlier run found its result to be out of date"
         if not self._read_the_same([record], [inputs]):
             return "a task that it depends on has run again"
-        replaced = graph.aliases[graph.tasks.alias[task]]
-        if names := records.fields[records.fielded[record]].changed(replaced):
-            return f"it may have read a field that has changed: {some_of(names)}"
         context = records.context[record]
         if context not in (0, graph.root) and context ^ graph.context(task) not in (0, graph.root):
             return "its scratch paths, the order of its files, or the job's folder have changed"
