@@ -8,9 +8,8 @@ from tests.support.scripts import EMBEDDED
 def desk(cluster, tmp_path):
     """On the shared cluster, which is left with no job."""
     yield (made := Desk(tmp_path, cluster.runner))
-    for job in made.json("jobs"):
-        if job["folder"] == str(made.folder):
-            made.ask("discard", job["id"])
+    for job in made.jobs_at_rest():
+        made.ask("discard", job["id"])
 
 
 @pytest.fixture

@@ -2,7 +2,7 @@
 
 import json
 
-from tests.support.commands import TESSEL, Command
+from tests.support.commands import TESSEL, Command, wait_until
 from tests.support.scripts import SCRIPT, write_files
 
 
@@ -42,6 +42,17 @@ class Desk:
 
     def json(self, *words):
         return json.loads(self.ask(*words, "--json"))
+
+    def jobs_at_rest(self):
+        """Return this folder's jobs, once the heads have heard that their runs have ended."""
+        jobs = []
+
+        def are_at_rest():
+            jobs[:] = (job for job in self.json("jobs") if job["folder"] == str(self.folder))
+            return all(job["state"] != "running" for job in jobs)
+
+        wait_until(are_at_rest, "the runs to end")
+        return jobs
 
     def refusal(self, *words):
         self.ask(*words, status=1)

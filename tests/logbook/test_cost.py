@@ -14,11 +14,14 @@ WORK = """
 
     signs = tessel.untracked(os.environ["SIGNS"])
 
+    def note(name, began):
+        with open(f"{signs}/{name}", "a") as notes:
+            print(time.perf_counter() - began, file=notes)
+
     def work(name, seconds):
         began = time.perf_counter()
-        with open(f"{signs}/{name}", "a") as notes:
-            time.sleep(seconds)
-            print(time.perf_counter() - began, file=notes)
+        time.sleep(seconds)
+        note(name, began)
 """
 
 
@@ -43,25 +46,33 @@ def test_hours_add_up_by_line_over_runs_though_an_edit_moves_the_lines(desk):
         work("analyse", 0.3)
         total.append(value / 0)
 
-    total, values = [], tessel.sync([model(member) for member in range(3)])
-    analyse(total, sum(values))
-    print(total)
+    began = time.perf_counter()
+    total, values = [], [tessel.sync(model(member)) for member in range(3)]
+    note("models", began)
+    began = time.perf_counter()
+    try:
+        analyse(total, sum(values))
+        print(tessel.sync(total))
+    finally:
+        note("analysis", began)
     """)
     desk.run(status=1)
-    lost = noted(desk, "analyse")
+    lost, lost_wait = noted(desk, "analyse"), noted(desk, "analysis")
     desk.edit("value / 0)", "value)\n\n")
     desk.run()
     total, lines = desk.json("cost", "script.py"), lines_of(desk)
     model, analyse = lines["model"], lines["analyse"]
     assert (model["calls"], model["lost_core_hours"], analyse["calls"]) == (3, 0, 1)
-    assert model["site"].endswith("script.py:23") and analyse["site"].endswith("script.py:24")
-    assert model["core_hours"] == pytest.approx(2 * noted(desk, "model"), rel=0.25)
-    assert analyse["core_hours"] == pytest.approx(noted(desk, "analyse"), rel=0.25)
-    assert analyse["lost_core_hours"] == pytest.approx(lost, rel=0.25)
+    assert model["site"].endswith("script.py:27") and analyse["site"].endswith("script.py:31")
+    # A call takes longer than its task notes, and less long than the script waits for it.
+    assert 2 * noted(desk, "model") <= model["core_hours"] <= 2 * noted(desk, "models")
+    assert lost <= analyse["lost_core_hours"] <= lost_wait
+    useful = analyse["core_hours"] - analyse["lost_core_hours"]
+    assert noted(desk, "analyse") - lost <= useful <= noted(desk, "analysis") - lost_wait
     runs = total["runs"]
     assert [(run["state"], run["calls"]) for run in runs] == [("stopped", 3), ("finished", 1)]
     assert total["core_hours"] == pytest.approx(sum(run["core_hours"] for run in runs))
-    assert "\nscript.py:23  model    3  " in desk.ask("cost")
+    assert "\nscript.py:27  model    3  " in desk.ask("cost")
     next(desk.home.glob("logbooks-1/*/*1.run")).unlink()
     assert "lacks run 1," in desk.ask("cost")
 
@@ -83,13 +94,17 @@ def test_attempts_that_a_lost_node_and_a_kill_cut_off_are_charged(tmp_path):
             workers = [noted(desk, each.name) for each in desk.signs.iterdir()]
             return min(workers) * 3600 if len(workers) >= 3 else 0
 
+        def charged_for_most():
+            spent = sum(noted(desk, each.name) for each in desk.signs.iterdir())
+            return (hours := desk.json("cost")["core_hours"]) > 0.8 * spent and hours
+
         with desk.start() as running:
             running.wait_for(lambda: least() > 3, "all three nodes to have worked")
+            charged = wait_until(charged_for_most, "the logbook to have the running attempts")
             os.kill(cluster.status()["nodes"][0]["pid"], signal.SIGKILL)
             running.wait_for(lambda: not cluster.status()["nodes"][0]["alive"], "its loss")
-            spent = sum(noted(desk, each.name) for each in desk.signs.iterdir())
             running.kill()
         wait_until(lambda: desk.json("cost")["runs"][0]["state"] == "stopped", "its master's end")
     total = desk.json("cost")
     assert total["calls"] == 0 and total["lost_core_hours"] == pytest.approx(total["core_hours"])
-    assert 0.8 * spent < total["core_hours"] < 3 * total["runs"][0]["seconds"] / 3600
+    assert charged <= total["core_hours"] < 3 * total["runs"][0]["seconds"] / 3600

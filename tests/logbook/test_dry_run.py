@@ -46,10 +46,9 @@ FILES = {"forcing0": "a", "forcing1": "b", "table": "head\n"}
 
 
 def state_of(desk):
+    own = [job | {"stored_bytes": 0} for job in desk.jobs_at_rest()]
     paths = [path for path in desk.folder.rglob("*") if path.is_file()]
     times = {path: (path.stat().st_ino, path.stat().st_mtime_ns) for path in paths}
-    jobs = [job | {"stored_bytes": 0} for job in desk.json("jobs")]
-    own = [job for job in jobs if job["folder"] == str(desk.folder)]
     indexes = [(store / "index").read_text() for store in stores_of(desk.folder)]
     folders = desk.folder, desk.signs, desk.home / "logbooks-1"
     return own, indexes, times, *map(read_files, folders)
@@ -141,7 +140,6 @@ def test_a_caught_failure_stands_and_values_that_were_freed_are_counted(desk):
     """)
     desk.run(status=3)
     wait_until(lambda: desk.json("cost")["runs"][0]["state"] == "stopped", "its master's end")
-    wait_until(lambda: state_of(desk)[0][0]["state"] == "stopped", "the heads to hear of that")
     assert dry(desk).endswith("ends the run with SystemExit: 3.\n")
     desk.edit("look(state, 0)", "look(state, 1)")
     (desk.folder / "go").touch()

@@ -28,10 +28,11 @@ def test_between_allocations_the_jobs_are_those_that_the_heads_last_listed(tmp_p
         desk.run(args=["0"], status=1)
         desk.run("--fresh", args=["0"], status=1)
         desk.run(args=["00"], status=1)
+        desk.jobs_at_rest()
         desk.ask("discard", "script.py 00")
         desk.run(args=["3"])
         desk.run("--reuse", args=["4"])
-        listed = rows(desk.json("jobs"))
+        listed = rows(desk.jobs_at_rest())
     assert {name: row[1:5] for name, row in listed.items()} == {
         "0": ["stopped", 2, 3, 1],
         "4": ["kept", 3, 3, 0],

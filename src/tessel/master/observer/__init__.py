@@ -43,7 +43,7 @@ from tessel.protocol.script import Notice, Progress
 _SNAPSHOT_SECONDS = 0.5
 _SECONDS_A_PACK = 1e-4  # Between counts of the packs, which then take under 1% of the time.
 _FAILURES_A_LINE = 3
-_REPORTS_SECONDS, _POLL_SECONDS = 2.0, 0.002  # At the run's end, for those of its last failures.
+_POLL_SECONDS = 0.002
 
 
 class Observer:
@@ -116,7 +116,7 @@ class Observer:
 
     async def await_failures(self) -> None:
         """Give the logbook a moment to get their reports, before the run leaves its nodes."""
-        await self._log_while(lambda scribe: scribe.is_waiting, _REPORTS_SECONDS)
+        await self._log_while(lambda scribe: scribe.is_waiting, PATIENCE_SECONDS)
 
     async def close_logbook(self, ending: Ending) -> None:
         if scribe := self._scribe:
