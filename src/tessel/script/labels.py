@@ -48,7 +48,7 @@ class Labels:
         files = [getattr(sys.modules["__main__"], "__file__", None), site.file]
         if len(sys.modules) != self._modules:
             self._modules = len(sys.modules)
-            files += [module.__file__ for module in loaded_modules()]
+            files += [getattr(module, "__file__", None) for module in loaded_modules()]
         for file in filter(None, files):
             if file not in self._files and sources.is_users(file):
                 self._files.add(file)
