@@ -20,15 +20,18 @@ STUDY = """
 
     @tessel.task
     def count():
+        (signs / "count.ran").touch()
         return np.arange(500_000)
 
     @tessel.task
     def model(member, out: tessel.WriteFile):
         print("member", member)
+        (signs / f"model{member}.ran").touch()
         Path(out).write_text(Path(f"forcing{member % 2}").read_text() * 2_000_000)
 
     @tessel.task
     def analyse(total: tessel.Accumulate[list], source: tessel.ReadFile):
+        (signs / f"analyse{Path(source).name}.ran").touch()
         total.append(Path(source).read_text()[0])
 
     os.makedirs("out", exist_ok=True)
@@ -68,21 +71,29 @@ def dry(desk, *options, status=0):
         return command.stderr if status else command.stdout
 
 
-def assert_comes_true(text, outcome):
+def run_as_foreseen(desk, text, *options):
+    """Each call leaves a sign. A report would count twice one that first ran too early."""
+    for sign in list(desk.signs.glob("*.ran")):
+        sign.unlink()
+    outcome = desk.run(*options)
+    for task in "count", "model", "analyse":
+        ran = len([*desk.signs.glob(f"{task}*.ran")])
+        assert re.search(rf": {task}: \d+ to skip, {ran} to run\n", text), text
     counts = re.search(r"In all, (\d+) calls? would be skipped, and (\d+) would run", text).groups()
-    executed = outcome.report["executed"]  # Its `skipped` has those that were then remade too.
-    assert [*map(int, counts)] == [outcome.report["submitted"] - executed, executed], text
+    ran = len([*desk.signs.glob("*.ran")])
+    assert [*map(int, counts)] == [outcome.report["submitted"] - ran, ran], text
+    return outcome
 
 
 def test_a_stopped_job_is_left_as_it_was_and_then_resumes_as_foreseen(laptop, tmp_path):
     laptop.write(STUDY, FILES | {"stop": ""})
     assert dry(laptop).endswith(
-        "0 calls would be skipped, and 1 would run.\nscript.py:24 needs the result of a call that"
+        "0 calls would be skipped, and 1 would run.\nscript.py:27 needs the result of a call that"
         " would run, so any calls after that are not counted.\n"
     )
     laptop.run(status=1)
     assert dry(laptop, "--keep").endswith(
-        "0 would run.\nscript.py:30 ends the run with SystemExit: True.\n"
+        "0 would run.\nscript.py:33 ends the run with SystemExit: True.\n"
     )
     (laptop.folder / "stop").unlink()
     assert dry(laptop).endswith("7 calls would be skipped, and 0 would run.\n")
@@ -90,14 +101,14 @@ def test_a_stopped_job_is_left_as_it_was_and_then_resumes_as_foreseen(laptop, tm
     laptop.edit("b", "c", "forcing1")
     text = dry(laptop)
     assert text.splitlines()[:4] == [
-        "script.py:24: count: 1 to skip, 0 to run",
-        "script.py:27: model: 2 to skip, 3 to run",
+        "script.py:27: count: 1 to skip, 0 to run",
+        "script.py:30: model: 2 to skip, 3 to run",
         "  2 calls: each runs: no done call has the same code, arguments and inputs",
         "  1 call: runs again: it used something that has changed, such as forcing1",
     ]
     # How many old updates have to be remade depends on which of them were stored together.
     assert "\n  3 calls: each runs: it depends on a task that is not skipped\n" in text
-    assert_comes_true(text, outcome := laptop.run())
+    outcome = run_as_foreseen(laptop, text)
     script = (laptop.folder / "script.py").read_text()
     write_files(tmp_path / "twin", FILES | {"forcing1": "c", "script.py": script})
     assert_same(ORACLE.run(tmp_path / "twin", env=laptop.env), outcome)
@@ -111,7 +122,7 @@ def test_kept_results_stay_kept(place, request):
     desk.edit("read_text()[0]", "read_text()[1]")
     text = dry(desk, "--reuse")
     assert "analyse: 0 to skip, 3 to run\n  3 calls: each runs again: its code" in text
-    assert_comes_true(text, desk.run("--reuse"))
+    run_as_foreseen(desk, text, "--reuse")
 
 
 def test_a_caught_failure_stands_and_values_that_were_freed_are_counted(desk):
