@@ -229,3 +229,9 @@ def test_it_gives_the_refusal_that_a_run_would_and_keeps_a_strangers_change(desk
     assert "1 call would be skipped" in dry(desk, "--undo")
     assert "cannot go with --fresh" in dry(desk, "--fresh", status=1)
     assert "and so has someone else" in desk.run(status=1).stderr
+
+
+@pytest.mark.parametrize("option", ["--slurm=-t 1", "--detach"])
+def test_it_asks_for_no_nodes_and_stays_in_the_foreground(laptop, option):
+    laptop.write("")
+    assert "cannot go with --slurm or --detach" in dry(laptop, option, status=1)

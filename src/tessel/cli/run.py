@@ -89,6 +89,8 @@ def run(
 ) -> None:
     """Run a script. After a crash or Ctrl-C, the same command resumes it."""
     if is_dry := given.pop("dry_run"):
+        if slurm is not None or detach:
+            sys.exit("tessel: --dry-run runs here and now, and cannot go with --slurm or --detach")
         for name in filter(
             given.get, ("sequential", "check", "fresh", "moved_from", "report", "trace")
         ):
