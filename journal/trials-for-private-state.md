@@ -59,7 +59,10 @@ starts nothing on its other nodes can be tried on one.
 A result may name its device. So clean runs claim the same number, and if two runs had different devices, a difference has to last six pairs.
 [A trace of CUDA's start](https://github.com/NVIDIA/cuda-checkpoint/issues/10) shows it trying MPS's socket even where there is none, which
 would have excused each real call. For a call with `gpus`, a socket that is absent now counts for nothing. For others it still counts, since
-their kept worker would hold memory on unclaimed devices. All of this was run with stand-ins, and not on a real GPU.
+their kept worker would hold memory on unclaimed devices. A *running* MPS or persistence daemon still excused each call, and four printed
+`[6, 12, 18, 18]` for `[6, 6, 6, 6]`. Only their paths tell them from a database, so those now count as absent. A call that connected only to its own
+socket was wrong too, and is now tried, with or without GPUs. A fixed port or an abstract name still counts, since a trial would take it from
+the call that runs beside it. All of this was run with stand-ins, and not on a real GPU.
 
 ## Cost
 

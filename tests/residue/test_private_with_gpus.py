@@ -2,6 +2,8 @@
 
 import os
 import signal
+import socket
+import tempfile
 
 import psutil
 import pytest
@@ -56,6 +58,32 @@ def test_a_runtime_that_looks_for_an_absent_daemon_is_tried(two_gpus, tmp_path):
     body = "socket.socket(socket.AF_UNIX).connect_ex('absent')\nreturn mesh.grid(m)"
     before = "import socket"
     check_verdict(two_gpus, tmp_path, study(body, before, ensemble("gpus=1")), stops=True)
+
+
+@pytest.mark.parametrize(
+    "name", ["nvidia-mps/control", "nvidia-persistenced/socket", "own/control"]
+)
+def test_a_runtime_that_reaches_its_drivers_daemon_is_tried(name, two_gpus, tmp_path):
+    with tempfile.TemporaryDirectory() as folder, socket.socket(socket.AF_UNIX) as daemon:
+        os.mkdir(os.path.dirname(path := f"{folder}/{name}"))
+        daemon.bind(path)
+        daemon.listen(128)
+        before = f"import socket\nos.environ['CUDA_MPS_PIPE_DIRECTORY'] = '{folder}/own'"
+        body = f"socket.socket(socket.AF_UNIX).connect({path!r})\nreturn mesh.grid(m)"
+        check_verdict(two_gpus, tmp_path, study(body, before, ensemble("gpus=1")), stops=True)
+
+
+@pytest.mark.parametrize(
+    ("address", "options"), [("('127.0.0.1', 0)", "gpus=1"), ("f's{m}', family=socket.AF_UNIX", "")]
+)
+def test_a_call_that_only_talks_to_itself_is_tried(address, options, two_gpus, tmp_path):
+    body = (
+        f"with socket.create_server({address}) as own, socket.socket(own.family) as rank:\n"
+        "    rank.connect(own.getsockname())\n"
+        "Path(f's{m}').unlink(missing_ok=True)\n"
+        "return mesh.grid(m)"
+    )
+    check_verdict(two_gpus, tmp_path, study(body, "import socket", ensemble(options)), stops=True)
 
 
 def test_calls_that_name_their_gpus_do_not_stop(two_gpus, tmp_path):

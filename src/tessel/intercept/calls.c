@@ -7,6 +7,7 @@
 #include "logins.h"
 #include "observer.h"
 
+#include <netinet/in.h>
 #include <sys/inotify.h>
 #include <sys/socket.h>
 #include <sys/statfs.h>
@@ -308,8 +309,65 @@ static int at_address(__typeof__(bind) *call, int socket, const struct sockaddr 
     return result;
 }
 
+typedef union {
+    struct sockaddr_storage room;
+    struct sockaddr_in ip; /* IPv6 has its port in the same place. */
+    struct sockaddr_un local;
+} Endpoint;
+
+static Endpoint endpoint_of(const struct sockaddr *address, socklen_t size) {
+    Endpoint end = {0};
+    if (address)
+        memcpy(&end, address, size < sizeof end.local ? size : sizeof end.local);
+    return end;
+}
+
+static bool has_port(const Endpoint *end) {
+    return end->room.ss_family == AF_INET || end->room.ss_family == AF_INET6;
+}
+
+/* A port, a hash of a path, or 0. */
+static uint64_t key_of(const Endpoint *end) {
+    uint64_t key = 0;
+    if (end->room.ss_family == AF_UNIX)
+        for (const char *at = end->local.sun_path; *at; at++)
+            key = (key ^ (unsigned char)*at) * 0x100000001b3;
+    return has_port(end) ? end->ip.sin_port : key;
+}
+
+/* Whether the call only talks to itself there, as a launcher and its ranks do. */
+static bool is_own_server(Endpoint end) {
+    if (!has_own_server(key_of(&end)))
+        return false;
+    if (!has_port(&end))
+        return true;
+    end.ip.sin_port = 0; /* Only this machine's addresses can be bound. */
+    int probe = KERNEL(socket, end.room.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+    bool is_here = KERNEL(bind, probe, &end, sizeof end) == 0;
+    KERNEL(close, probe);
+    return is_here;
+}
+
+/* CUDA talks to these for any call, and they keep nothing of it. */
+static bool is_gpu_daemon(const Endpoint *end) {
+    if (end->room.ss_family != AF_UNIX)
+        return false;
+    const char *path = end->local.sun_path, *pipes = getenv("CUDA_MPS_PIPE_DIRECTORY");
+    return strstr(path, "/nvidia-mps/") || strstr(path, "/nvidia-persistenced/") ||
+           strstr(path, "/nvidia-fabricmanager/") ||
+           (pipes && !strncmp(path, pipes, strlen(pipes)) && !strcmp(basename(path), "control"));
+}
+
 int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
-    return at_address(NEXT(bind), socket, address.__sockaddr__, size);
+    int result = at_address(NEXT(bind), socket, address.__sockaddr__, size);
+    if (result < 0 || !is_viewing())
+        return result;
+    Endpoint end = endpoint_of(address.__sockaddr__, size);
+    size = sizeof end;
+    /* A trial would take a fixed port from the call that runs beside it. */
+    if (!has_port(&end) || (!end.ip.sin_port && KERNEL(getsockname, socket, &end, &size) == 0))
+        note_own_server(key_of(&end));
+    return result;
 }
 int getsockname(int socket, __SOCKADDR_ARG address, socklen_t *size) {
     socklen_t room = size ? *size : 0;
@@ -324,7 +382,9 @@ int getsockname(int socket, __SOCKADDR_ARG address, socklen_t *size) {
     return result;
 }
 int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
-    if (is_viewing() && address.__sockaddr__ && address.__sockaddr__->sa_family != AF_UNIX)
+    Endpoint end = endpoint_of(is_viewing() ? address.__sockaddr__ : NULL, size);
+    bool is_outside = is_viewing() && address.__sockaddr__ && !is_own_server(end);
+    if (is_outside && end.room.ss_family != AF_UNIX)
         note_outing(false);
     bool counts =
         is_viewing() && address.__sockaddr__ && size > sizeof(sa_family_t) &&
@@ -332,11 +392,12 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     if (counts) {
         end_if_confined();
         add_state(HAS_CONNECTED);
-        note_search_for_server();
+        if (is_outside)
+            note_search_for_server();
     }
     int result = OBSERVED(at_address(NEXT(connect), socket, address.__sockaddr__, size), connect,
                           socket, address.__sockaddr__, size);
-    if (counts && (result == 0 || errno != ENOENT))
+    if (counts && is_outside && (result == 0 || errno != ENOENT) && !is_gpu_daemon(&end))
         note_outing(true);
     return result;
 }

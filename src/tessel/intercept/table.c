@@ -32,7 +32,7 @@ enum { CHANGED_SLOTS = 1 << 19, CHANGED_WAYS = 4 };
 
 /* Flags that change what other processes find at a path; see `await_copies`. */
 enum { ALTERING = APPENDED | WRITTEN | COPIED | HIDING | GIVEN | CLEARED | REOPENED | STOOD_IN };
-enum { UNSENT_SLOTS = 256 };
+enum { UNSENT_SLOTS = 256, SERVERS_KEPT = 1 << 16 };
 
 typedef struct {
     uint32_t state;      /* Since the last clearing. */
@@ -62,6 +62,7 @@ typedef struct {
     uint32_t lasting[BUCKETS], chains[BUCKETS];
     uint8_t asked[BUCKETS]; /* By inode; see `statuses.c`. A clash may make a task run again. */
     uint64_t has_asked;
+    uint64_t servers, server_keys[SERVERS_KEPT]; /* The sockets that the unit has bound. */
     Changed changed[CHANGED_SLOTS / CHANGED_WAYS][CHANGED_WAYS]; /* They outlast a call, as trees do. */
     uint32_t has_copies, alterations, unsent[UNSENT_SLOTS]; /* The last are entries' offsets. */
 } Table;
@@ -546,7 +547,19 @@ void note_outing(bool is_local) { SET(table->outings, is_local ? EVER : EVER | I
 
 void note_search_for_server(void) { SET(table->outings, SOUGHT_SERVER); }
 
+void note_own_server(uint64_t key) {
+    table->server_keys[__atomic_fetch_add(&table->servers, 1, __ATOMIC_ACQ_REL) % SERVERS_KEPT] = key;
+}
+
+bool has_own_server(uint64_t key) {
+    for (uint64_t at = 0; key && at < table->servers && at < SERVERS_KEPT; at++)
+        if (table->server_keys[at] == key)
+            return true;
+    return false;
+}
+
 unsigned tessel_view_take_outings(void) {
+    table->servers = 0;
     return __atomic_fetch_and(&table->outings, EVER, __ATOMIC_ACQ_REL) & IN_UNIT;
 }
 

@@ -242,6 +242,8 @@ int check_untracked_change(const Place *place, unsigned state);
 int check_untracked_open(const Place *place, int flags);
 void note_outing(bool is_local);
 void note_search_for_server(void);
+void note_own_server(uint64_t key);
+bool has_own_server(uint64_t key);
 void end_if_confined(void);
 void note_untracked(const Place *place);
 
