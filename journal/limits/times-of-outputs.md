@@ -56,6 +56,10 @@ So `ls -t` or `make` cannot be told from a model, and the order of a program's *
 The order of all times that one call reads in Python is checked, a library's too. The wrong script's result is the same in every run, and `--check` finds it.
 A made-up time is still a reading of the node's clock. So a script that compares what two calls saw can differ between runs.
 
+This proves nothing once all calls up to the writer are done, as with one writer or a chain. The time could then be settled and sent with the
+reader, at no cost to the twin. That is not built, so `done_output_has_made_up_time` is a wrong answer. The table's waits and refusals are no
+stopgap for it, since an ensemble's first member looks just so.
+
 ## Whole seconds
 
 Twelve tasks of 1.1 s leave twelve different seconds on Lustre line by line. On four slots the run takes about 4 s, and its outputs share seconds.
