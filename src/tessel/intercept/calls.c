@@ -327,7 +327,7 @@ static bool has_port(const Endpoint *end) {
 }
 
 /* A port, a hash of a path, or 0. */
-static uint64_t key_of(const Endpoint *end) {
+static uint64_t endpoint_key(const Endpoint *end) {
     uint64_t key = 0;
     if (end->room.ss_family == AF_UNIX)
         for (const char *at = end->local.sun_path; *at; at++)
@@ -337,7 +337,7 @@ static uint64_t key_of(const Endpoint *end) {
 
 /* Whether the call only talks to itself there, as a launcher and its ranks do. */
 static bool is_own_server(Endpoint end) {
-    if (!has_own_server(key_of(&end)))
+    if (!has_own_server(endpoint_key(&end)))
         return false;
     if (!has_port(&end))
         return true;
@@ -366,7 +366,7 @@ int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     size = sizeof end;
     /* A trial would take a fixed port from the call that runs beside it. */
     if (!has_port(&end) || (!end.ip.sin_port && KERNEL(getsockname, socket, &end, &size) == 0))
-        note_own_server(key_of(&end));
+        note_own_server(endpoint_key(&end));
     return result;
 }
 int getsockname(int socket, __SOCKADDR_ARG address, socklen_t *size) {
