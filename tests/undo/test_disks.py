@@ -37,10 +37,23 @@ class Disk:
     def unmount(self):
         subprocess.run(["umount", "--lazy", self.top], check=True)
 
+    def read(self):
+        return self.image.read_bytes()
+
+    def at_one_moment(self):
+        """A read takes time, and can have a write but lack one that was synced before it.
+
+        No loss of power leaves that. If two reads agree, the device held just that between them.
+        """
+        last = self.read()
+        while (content := self.read()) != last:
+            last = content
+        return content
+
     @contextlib.contextmanager
     def power_cut(self):
         """Lose all that is not on the device as this begins. End the processes inside it."""
-        lost = shutil.copyfile(self.image, self.image.with_name("after"))
+        (lost := self.image.with_name("after")).write_bytes(self.at_one_moment())
         yield
         self.unmount()
         os.replace(lost, self.image)
@@ -76,6 +89,36 @@ def test_a_run_is_undone_after_a_power_cut(disk, project, flush):
     with disk.power_cut():
         pass
     assert project.run().stdout == began
+
+
+def test_a_run_is_undone_after_a_cut_as_its_log_is_synced(disk, project, monkeypatch):
+    """The records, and then the head that counts them, are synced while the device is read."""
+    project.write("""
+        from tessel.undo.records import Log
+        print(os.path.exists("new"), flush=True)
+        if not run.is_resumed:
+            input()
+            os.mkdir("new")
+            Log(run.log_folder + "/log").sync()
+            print("synced", flush=True)
+            input()
+    """)
+    subprocess.run(["sync", "-f", disk.top], check=True)
+
+    def read_during_the_sync():
+        monkeypatch.setattr(disk, "read", disk.image.read_bytes)
+        start = disk.read()[: 6 * MEGABYTE]  # It has the journal's commits, and no file's bytes.
+        print(file=running.stdin, flush=True)
+        assert running.stdout.readline() == "synced\n"
+        return start + disk.read()[len(start) :]
+
+    monkeypatch.setattr(disk, "read", read_during_the_sync)
+    with project.start("--setup", NO_WATCHER) as running:
+        assert running.stdout.readline() == "False\n"
+        with disk.power_cut():
+            running.kill()
+            running.wait()
+    assert project.run().stdout == "False\n"
 
 
 def test_a_power_cut_takes_nobody_elses_temporary_file(disk, project, tmp_path):
