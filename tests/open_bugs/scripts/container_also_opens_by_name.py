@@ -4,11 +4,14 @@
 #: Shows: namelist is opened on the disk
 """Its twin, which opens `words[1]`, is right. See journal/untraced-programs.md."""
 
+import os
 import subprocess
 import time
 from pathlib import Path
 
-from tessel import ReadFile, task
+from tessel import ReadFile, task, untracked
+
+SCRIPT, GO = os.getpid(), untracked(os.path.abspath("go"))
 
 CODE = """#include <stdio.h>
 int main(int count, char **words) { return getc(fopen("namelist", "r")); }
@@ -18,7 +21,8 @@ subprocess.run(["cc", "-static", "-xc", "-", "-o", "apptainer"], input=CODE.enco
 
 @task
 def model(namelist: ReadFile):
-    time.sleep(1)
+    while os.getpid() != SCRIPT and not os.path.exists(GO):
+        time.sleep(0.01)
     return subprocess.call(["./apptainer", namelist])
 
 
@@ -26,4 +30,5 @@ results = []
 for member in range(3):
     Path("namelist").write_text(str(member))
     results.append(model("namelist"))
+os.mkdir(GO)
 print(results)

@@ -4,21 +4,26 @@
 #: Shows: cannot follow `apptainer`
 """Nothing shows that the program does not read `progress`."""
 
+import os
 import subprocess
 import time
 from pathlib import Path
 
-from tessel import task
+from tessel import task, untracked
+
+SCRIPT, GO = os.getpid(), untracked(os.path.abspath("go"))
 
 subprocess.run(["cc", "-static", "-xc", "-", "-o", "apptainer"], input=b"int main() {}", check=True)
 
 
 @task
 def model():
-    time.sleep(1)
+    while os.getpid() != SCRIPT and not os.path.exists(GO):
+        time.sleep(0.01)
     subprocess.run(["./apptainer"], check=True)
 
 
 for member in range(3):
     Path("progress").write_text(str(member))
     model()
+os.mkdir(GO)

@@ -6,11 +6,14 @@
 #: Shows: another stdout: exit status 0
 """A watch on the disk hears only of files that are opened."""
 
+import os
 import subprocess
 import time
 from pathlib import Path
 
-from tessel import ReadFile, task
+from tessel import ReadFile, task, untracked
+
+SCRIPT, GO = os.getpid(), untracked(os.path.abspath("go"))
 
 CODE = b'#include <stdio.h>\nint main() { return !fopen("namelist", "r"); }'
 subprocess.run(["cc", "-static", "-xc", "-", "-o", "apptainer"], input=CODE, check=True)
@@ -18,11 +21,14 @@ subprocess.run(["cc", "-static", "-xc", "-", "-o", "apptainer"], input=CODE, che
 
 @task
 def model(namelist: ReadFile):
-    time.sleep(1)
+    limit = time.monotonic() + 15  # Under `--check`, the script waits for this call.
+    while os.getpid() != SCRIPT and not os.path.exists(GO) and time.monotonic() < limit:
+        time.sleep(0.01)
     return subprocess.call(["./apptainer", namelist])
 
 
 Path("namelist").write_text("1")
 result = model("namelist")
 Path("namelist").unlink()
+os.mkdir(GO)
 print(result)

@@ -4,16 +4,23 @@
 #: Shows: was written after that task had ended
 """A wait with a timeout looks like one that never ends by itself."""
 
+import os
 import threading
 import time
 from pathlib import Path
 
-from tessel import sync, task
+from tessel import sync, task, untracked
+
+GO = untracked(os.path.abspath("go"))
 
 
 def save():
-    threading.Event().wait(2)
-    Path("notes").write_text("late")
+    while not os.path.exists(GO):
+        threading.Event().wait(2)
+    try:
+        Path("notes").write_text("late")
+    finally:
+        os.rmdir(GO)
 
 
 @task
@@ -22,4 +29,7 @@ def start():
 
 
 sync(start())
-time.sleep(4)
+os.mkdir(GO)
+while os.path.exists(GO):
+    time.sleep(0.01)
+time.sleep(4)  # Its worker has to report the write.

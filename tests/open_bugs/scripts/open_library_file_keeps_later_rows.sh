@@ -7,15 +7,18 @@
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 mkdir w; cd w
 cat > s.py <<'P'
-import gzip, time, tessel
+import gzip, os, time, tessel
+SCRIPT, GO = os.getpid(), tessel.untracked(os.path.abspath("../go"))
 @tessel.task
 def member(number):
-    time.sleep(1)
+    while os.getpid() != SCRIPT and not os.path.exists(GO):
+        time.sleep(0.01)
     assert number, "blown up"
 with gzip.open("rows.gz", "wt") as rows:
     for number in range(3):
         print(number, file=rows)
         member(number)
+    os.mkdir(GO)
 P
 timeout 60 "$T" run s.py 2> "$D/err"; grep -q "blown up" "$D/err" || broken "$(cat "$D/err")"
 cat "$D/err" >&2; rows=$(zcat rows.gz | xargs)

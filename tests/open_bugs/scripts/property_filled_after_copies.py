@@ -7,9 +7,12 @@
 
 import copy
 import functools
+import os
 import time
 
-from tessel import task
+from tessel import task, untracked
+
+SCRIPT, GO = os.getpid(), untracked(os.path.abspath("go"))
 
 
 class Grid:
@@ -20,9 +23,12 @@ class Grid:
 
 @task
 def run(grid, member):
-    time.sleep(2)
+    while member and os.getpid() != SCRIPT and not os.path.exists(GO):
+        time.sleep(0.01)
     return member and grid.weight
 
 
 grid = Grid()
-print([(run(grid, member), vars(copy.copy(grid))) for member in (0, 2)])
+results = [(run(grid, member), vars(copy.copy(grid))) for member in (0, 2)]
+os.mkdir(GO)
+print(results)

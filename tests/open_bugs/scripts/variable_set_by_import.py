@@ -5,15 +5,22 @@
 """Importing scikit-learn sets a variable for Intel's OpenMP."""
 
 import os
+import time
 
-from tessel import task
+from tessel import task, untracked
+
+SCRIPT, GO = os.getpid(), untracked(os.path.abspath("go"))
 
 
 @task
 def fit():
     import sklearn
 
+    while os.getpid() != SCRIPT and not os.path.exists(GO):
+        time.sleep(0.01)
     return sklearn.__name__
 
 
-print(fit(), os.getenv("KMP_INIT_AT_FORK"))
+results = [fit(), os.getenv("KMP_INIT_AT_FORK")]
+os.mkdir(GO)
+print(results)

@@ -8,13 +8,18 @@ import operator
 import os
 import time
 
-from tessel import task
+from tessel import task, untracked
+
+SCRIPT, GO = os.getpid(), untracked(os.path.abspath("go"))
 
 
 @task
 def configure():
-    time.sleep(1)
+    while os.getpid() != SCRIPT and not os.path.exists(GO):
+        time.sleep(0.01)
     return operator.setitem(os.environ, "CASE", "high"), 1
 
 
-print([configure(), os.getenv("CASE")])
+results = [configure(), os.getenv("CASE")]
+os.mkdir(GO)
+print(results)
