@@ -7,12 +7,9 @@
 
 import copy
 import functools
-import os
 import time
 
-from tessel import task, untracked
-
-SCRIPT, GO = os.getpid(), untracked(os.path.abspath("go"))
+from tessel import task
 
 
 class Grid:
@@ -23,12 +20,9 @@ class Grid:
 
 @task
 def run(grid, member):
-    while member and os.getpid() != SCRIPT and not os.path.exists(GO):
-        time.sleep(0.01)
+    time.sleep(2)
     return member and grid.weight
 
 
 grid = Grid()
-results = [(run(grid, member), vars(copy.copy(grid))) for member in (0, 2)]
-os.mkdir(GO)
-print(results)
+print([(run(grid, member), vars(copy.copy(grid))) for member in (0, 2)])
