@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from tests.accounts.site import branch_of, lose
-from tests.cluster.test_slurm import run as slurm_says
-from tests.cluster.test_slurm import slurm  # noqa: F401 (a fixture)
+from tests.cluster.slurm import run as slurm_says
+from tests.cluster.slurm import slurm  # noqa: F401 (a fixture)
 from tests.cluster.test_ssh import sshd  # noqa: F401 (a fixture)
 from tests.support.commands import wait_until
 
