@@ -73,7 +73,8 @@ timed there. Taking only the size would miss an edit that keeps it. Others' rows
 An edit [of bytes that are mapped](limits/edits-of-mapped-files.md) is left.
 
 A process that died inside a write left its file unwatched for the rest of the run. Now the resume asks about it. Taking the file as it is when the death
-is noticed would excuse an edit in between. A run that is killed whole is not asked about, since any kill of a script that writes may land inside a write.
+is noticed would excuse an edit in between. A run that is killed whole is not asked about, since any kill of a script that writes [may land inside a write](limits/edits-in-cut-writes.md).
+An opening that empties a file counts as a write.
 
 ## Databases
 

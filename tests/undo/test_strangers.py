@@ -9,6 +9,7 @@ from contextlib import closing
 
 import pytest
 
+from tessel.intercept import observer
 from tessel.undo import placeholder_for, survivors
 from tessel.undo.records import Head, Log
 from tests.support.commands import wait_until
@@ -572,6 +573,61 @@ assert subprocess.call({command!r}, shell=True, preexec_fn=limit) == -signal.SIG
 """
     project.write(f"{script}if not run.is_resumed: {PAUSE}")
     stop_after(project, lambda: project.write(out="mine"))
+    assert "out, and so has someone else" in project.refusal()
+
+
+#: The kernel kills this process from within the next call that makes or changes a file here.
+DOOM = """
+import ctypes, fcntl, os
+libc = ctypes.CDLL(None)
+assert libc.inotify_add_watch(events := libc.inotify_init(), b".", 0x102) > 0
+fcntl.fcntl(events, fcntl.F_SETOWN, os.getpid()); fcntl.fcntl(events, fcntl.F_SETSIG, 9)
+fcntl.fcntl(events, fcntl.F_SETFL, os.O_ASYNC)
+"""
+
+
+@pytest.mark.parametrize("call", ['open("out", "w")', 'os.truncate("out", 1)'])
+def test_a_file_whose_writer_died_emptying_it_is_asked_about(project, call):
+    script = f"""
+import sys
+Path("out").write_text("ours")
+assert subprocess.call([sys.executable, "-c", {DOOM + call!r}]) == -9
+"""
+    project.write(script + PAUSE)
+    stop_after(project, lambda: project.write(out="mine"))
+    assert "out, and so has someone else" in project.refusal()
+
+
+def test_a_file_is_watched_if_the_program_that_was_to_write_it_never_starts(project):
+    script = """
+import contextlib
+opening = os.POSIX_SPAWN_OPEN, 1, "out", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600
+with contextlib.suppress(OSError):
+    os.posix_spawn("/dev/null", ["null"], os.environ, file_actions=[opening])
+"""
+    project.write(script + PAUSE)
+    stop_after(project, lambda: project.write(out="mine"))
+    assert "out, and so has someone else" in project.refusal()
+
+
+@pytest.mark.parametrize(
+    "call", ['open("out", "w")', *(f'open("out", "{m}b", 0).write(b"1")' for m in ("r+", "a"))]
+)
+def test_a_run_that_is_killed_in_a_write_resumes_and_names_the_file(project, call):
+    project.write(f'Path("out").write_text("ours")\nif not run.is_resumed: exec({DOOM + call!r})')
+    project.run(status=-signal.SIGKILL)
+    assert f"killed as it wrote {project / 'out'}," in project.run().stderr
+    assert project.read("out") == "ours"
+
+
+def test_an_edit_after_the_check_that_follows_a_cut_write_is_known(project):
+    project.write(f'file = open("out", "wb", 0){DOOM}file.write(b"ours")')
+    project.run("--setup", NO_WATCHER, status=-signal.SIGKILL)
+    folder, paths = str(project.runs()[-1]), [str(project / "out")]
+    observer.note_ended_programs(folder)
+    assert observer.changed_by_others(folder, paths) == []
+    project.write(out="all mine")
+    assert observer.changed_by_others(folder, paths) == paths
     assert "out, and so has someone else" in project.refusal()
 
 

@@ -477,6 +477,8 @@ static void keep_tail(Call *call, Site *site, long size) {
             return;
         inode = inode_of(&site->self);
     }
+    inode->key = key_of(&site->self);
+    call->writing = add_writing(inode);
     lose_sight(inode);
     EACH_UNDO_LOG(log)
         keep_bytes(log, inode, site->path, size, LONG_MAX);
@@ -570,7 +572,8 @@ static Inode *welcome(Call *call, const struct statx *status) {
     }
     if (call->is_birth && S_ISDIR(status->stx_mode) && *shared->last_folder.path)
         shared->last_folder.inode = status->stx_ino;
-    if (call->moves_file_in) /* If it has a mapping from there, a resume may ask. */
+    bool is_empty = call->is_birth && !is_kept && S_ISREG(status->stx_mode) && !status->stx_size;
+    if (is_empty || call->moves_file_in) /* If it has a mapping from there, a resume may ask. */
         remember_content(inode, status);
     inode->is_tracked = true;
     inode->rules = shared->rules;

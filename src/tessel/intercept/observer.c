@@ -131,6 +131,8 @@ bool end_call(Call *call, long result) {
         after_truncation(AT_FDCWD, call->path);
     else if (call->ending != ENDS_SIMPLY)
         after_write(call, result);
+    if (call->writing && (call->ending == ENDS_OPEN || call->ending == ENDS_TRUNCATION))
+        call->writing->process = 0;
     if (call->flags && result >= 0 && (subject || result == STDOUT_FILENO || result == STDERR_FILENO))
         expect_any_writes(result, call->flags);
     if (result < 0 && error == ENOENT && !own_looks)
@@ -279,8 +281,11 @@ bool tessel_log_has_changed(const char *path, bool or_added) {
     Site site;
     if (!take_log_lock())
         return false;
+    bool is_found = !find_site(&site, AT_FDCWD, path, NO_FOLLOW);
+    if (is_found)
+        settle_cut_write(&site);
     /* Asking for a holder would make a stranger's folder known, and hide it from the next question. */
-    bool has_changed = !find_site(&site, AT_FDCWD, path, NO_FOLLOW) &&
+    bool has_changed = is_found &&
                        ((find_inode(&site.folder) && has_other_holder(&site)) ||
                         has_other_content(&site) || is_added(&site));
     if (has_changed && !or_added)

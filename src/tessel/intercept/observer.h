@@ -111,6 +111,7 @@ typedef struct {
     bool is_tracked;
     bool is_output; /* The script's standard output or error. */
     bool is_known, is_dirty, was_mapped;
+    bool was_cut;    /* A process died in a write to it. */
     bool is_doubted; /* A stranger may have changed it, and no record says so yet. */
     bool is_spared; /* It is a recorded call's output, and is kept if it loses its name. */
     bool is_moved_in; /* It is a folder from an untracked place, whose entries are all known. */
@@ -138,7 +139,7 @@ typedef struct Outlet Outlet;
 typedef struct {
     pid_t process; /* With 0, this place is free. */
     Key file;
-    long serial, missed; /* The second in which its process was first found dead. */
+    long serial;
 } Writing;
 
 /* A system call, from `begin_call` to `end_call`. */
@@ -351,6 +352,7 @@ void expect_unseen_writes(int file, bool may_go_back);
 void remember_unmapped(Inode *inode);
 bool has_other_unmapped(const Inode *inode);
 Writing *add_writing(const Inode *inode);
+void settle_cut_write(const Site *site);
 Outlet *add_outlet(const Site *site, long address, long start, long size);
 void after_mapping(Call *call, long address);
 bool has_outlets_at(const char *path);

@@ -15,7 +15,7 @@ How = Literal["a", "k", "r", "l", "w"]
 
 _library = loaded()
 _library.tessel_log_sight.restype = _library.tessel_log_next_step.restype = ctypes.c_long
-for _name in "is_joined", "look_on", "has_changed", "was_mapped", "makes_own_calls", "is_new":
+for _name in "is_joined", "look_on", "has_changed", "was_mapped", "was_cut", "makes_own_calls", "is_new":
     getattr(_library, f"tessel_log_{_name}").restype = ctypes.c_bool
 
 
@@ -176,6 +176,13 @@ def mapped(run: str, paths: Iterable[str]) -> list[str]:
     """Return those that a run has had in a writable mapping."""
     with _looking_on(run) as can_tell:
         return [p for p in paths if can_tell and _library.tessel_log_was_mapped(os.fsencode(p))]
+
+
+def cut_short(run: str, paths: Iterable[str]) -> list[str]:
+    """Return those in a write to which a process of a run has died."""
+    note_ended_programs(run)
+    with _looking_on(run) as can_tell:
+        return [p for p in paths if can_tell and _library.tessel_log_was_cut(os.fsencode(p))]
 
 
 def note_ended_programs(run: str) -> None:

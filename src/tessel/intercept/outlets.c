@@ -9,8 +9,6 @@
 
 #include "observer.h"
 
-#include <time.h>
-
 /* For one checksum, and for all that are taken of a file. */
 enum { MOST_UNMAPPED_BYTES = 1 << 26, MOST_BYTES_IN_ALL = 1 << 30, NO_SUM = -1 };
 
@@ -25,6 +23,10 @@ struct Outlet {
 #define EACH_OUTLET(each)                                                                          \
     for (long at_ = 0; at_ < shared->outlets; at_++)                                               \
         for (Outlet *each = find_slot((Key){OUTLET, at_}); each && each->process; each = NULL)
+
+#define EACH_WRITING(each)                                                                         \
+    for (long at_ = 0; at_ < shared->writings; at_++)                                              \
+        for (Writing *each = find_slot((Key){WRITING, at_}); each && each->process; each = NULL)
 
 static pid_t caller(void) { return subject ? process_of_subject() : RAW(getpid); }
 
@@ -211,22 +213,33 @@ static bool is_dead(pid_t process) {
     return RAW(readlinkat, AT_FDCWD, link, &byte, 1) == -ENOENT;
 }
 
-/* Nobody saw how those left their files. A run that is killed whole gets a second or two to end. */
+static int count_writings(long serial) {
+    int count = 0;
+    EACH_WRITING(each)
+        count += each->serial == serial;
+    return count;
+}
+
+/* Nobody saw how those left their files. Any kill of a whole run may land in a write, so then the
+ * next check takes the file as it is. */
 static void doubt_cut_writes(void) {
-    struct timespec now;
-    RAW(clock_gettime, CLOCK_MONOTONIC, &now);
-    for (long at = 0; at < shared->writings; at++) {
-        Writing *each = find_slot((Key){WRITING, at});
-        if (!each || !each->process || !is_dead(each->process))
-            continue;
-        each->missed = each->missed ? each->missed : now.tv_sec;
-        if (is_dead(shared->script) && now.tv_sec < each->missed + 2)
+    EACH_WRITING(each) {
+        if (!is_dead(each->process))
             continue;
         Inode *inode = find_slot(each->file);
-        if (inode && inode->serial == each->serial)
-            inode->is_doubted = true;
+        if (inode && inode->serial == each->serial) {
+            inode->was_cut = true;
+            inode->is_doubted |= !is_dead(shared->script);
+            inode->writers = count_writings(each->serial) - 1;
+        }
         each->process = 0;
     }
+}
+
+void settle_cut_write(const Site *site) {
+    Inode *inode = S_ISREG(site->self.stx_mode) ? find_inode(&site->self) : NULL;
+    if (inode && inode->was_cut && !inode->is_known)
+        remember_content(inode, &site->self);
 }
 
 /* For `observer.py` too: the watcher sees to programs that nobody waits for. */
@@ -246,12 +259,17 @@ __attribute__((destructor)) void after_programs_end(void) {
         tessel_log_end_dead_outlets();
 }
 
-bool tessel_log_was_mapped(const char *path) {
+/* A copy, which is blank if nothing is known. */
+static Inode inode_at(const char *path) {
     struct statx status;
     if (describe(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, &status) || !take_log_lock())
-        return false;
+        return (Inode){0};
     const Inode *inode = find_inode(&status);
-    bool was_mapped = inode && inode->was_mapped;
+    Inode copy = inode ? *inode : (Inode){0};
     give_log_lock();
-    return was_mapped;
+    return copy;
 }
+
+bool tessel_log_was_mapped(const char *path) { return inode_at(path).was_mapped; }
+
+bool tessel_log_was_cut(const char *path) { return inode_at(path).was_cut; }

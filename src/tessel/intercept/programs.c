@@ -294,11 +294,11 @@ static int open_ahead(int target, const char *path, int flags, mode_t mode) {
     int file = KERNEL(openat, AT_FDCWD, path, flags | O_CLOEXEC, mode);
     expect_unseen_writes(file, true);
     close(file);
-    /* The child empties it again. As it starts, it takes the times of its standard files. */
+    /* The child empties it again. So only its size is known. */
     struct statx emptied;
     if (flags & O_TRUNC && (target == STDOUT_FILENO || target == STDERR_FILENO) &&
         !describe(AT_FDCWD, path, 0, &emptied) && take_log_lock()) {
-        lose_sight(inode_of(&emptied));
+        inode_of(&emptied)->time = 0;
         give_log_lock();
     }
     return file < 0 ? flags : flags & ~O_EXCL;

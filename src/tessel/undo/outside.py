@@ -41,6 +41,11 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
             f"the stopped run had {named(mapped)} mapped into memory, so all changes in that time"
             " count as that run's"
         )
+    if cut := [path for path in seal.cut if not files.is_within(path, choice.kept_paths)]:
+        notify(
+            f"the last run was killed as it wrote {named(cut)}, so all changes until the next check"
+            " count as that run's"
+        )
     unseen, remote, libraries = _unseen(records), _remote(records), _libraries(run, records)
     if writers := unseen + [each.other for each in remote if each.a] + libraries:
         verb = "loaded" if writers[0] in libraries else "started"

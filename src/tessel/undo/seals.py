@@ -61,6 +61,7 @@ class Seal:
     removed: list[str] = field(default_factory=list)  #: By a stranger, while the run was alive.
     edited: list[str] = field(default_factory=list)  #: Likewise.
     mapped: list[str] = field(default_factory=list)  #: For a while, their changes were unseen.
+    cut: list[str] = field(default_factory=list)  #: The run was killed in a write to them.
     vacant: list[str] = field(default_factory=list)  #: New names that it has removed again.
     is_late: bool = False
     is_by_times: bool = False  #: How the run had left each file was lost with its machine.
@@ -81,7 +82,8 @@ def load(run: LoggedRun) -> Seal | None:
 
     seal.paths = {now(path): Sealed(*each) for path, each in seal.paths.items()}
     seal.own_rows = {now(p): [rows.Rows(*r) for r in each] for p, each in seal.own_rows.items()}
-    for paths in seal.unchanged, seal.doubtful, seal.removed, seal.edited, seal.mapped, seal.vacant:
+    unseen = seal.mapped, seal.cut
+    for paths in seal.unchanged, seal.doubtful, seal.removed, seal.edited, seal.vacant, *unseen:
         paths[:] = map(now, paths)
     return seal
 
@@ -164,6 +166,7 @@ def make(run: LoggedRun) -> Seal:
                 seal.unchanged.append(node.now)
     if is_known:
         seal.mapped = observer.mapped(run.folder, seal.contents().keys() - seal.unchanged)
+        seal.cut = observer.cut_short(run.folder, seal.contents().keys() - seal.unchanged)
     return seal
 
 
