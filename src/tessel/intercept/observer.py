@@ -15,7 +15,15 @@ How = Literal["a", "k", "r", "l", "w"]
 
 _library = loaded()
 _library.tessel_log_sight.restype = _library.tessel_log_next_step.restype = ctypes.c_long
-for _name in "is_joined", "look_on", "has_changed", "was_mapped", "was_cut", "makes_own_calls", "is_new":
+for _name in (
+    "is_joined",
+    "look_on",
+    "has_changed",
+    "was_mapped",
+    "was_cut",
+    "makes_own_calls",
+    "is_new",
+):
     getattr(_library, f"tessel_log_{_name}").restype = ctypes.c_bool
 
 
