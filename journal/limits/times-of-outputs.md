@@ -56,9 +56,19 @@ So `ls -t` or `make` cannot be told from a model, and the order of a program's *
 The order of all times that one call reads in Python is checked, a library's too. The wrong script's result is the same in every run, and `--check` finds it.
 A made-up time is still a reading of the node's clock. So a script that compares what two calls saw can differ between runs.
 
-This proves nothing once all calls up to the writer are done, as with one writer or a chain. The time could then be settled and sent with the
-reader, at no cost to the twin. That is not built, so `done_output_has_made_up_time` is a wrong answer. The table's waits and refusals are no
-stopgap for it, since an ensemble's first member looks just so.
+This proves nothing once all calls up to the writer are done, as with one writer or a chain. So the worker notes when each output was written.
+The master sends that time to the script and with later calls, and both use it if it is in program order. It is in no version's bytes, so a remade
+output is the same. No call runs again for it. It costs 8 bytes a version, a message for each unit that writes, and at times a tick's wait. It was not timed.
+
+The two sides still differ in these cases. None has a proof, so `done_output_is_dated_again` is a wrong answer.
+
+| Case | Why |
+| --- | --- |
+| The script writes a file, or syncs a later output, while the writer runs | The output has to be older than that, and the reader is not told. |
+| An earlier call with files finished after the writer | The script moves the time past that call's, and the reader is not told. |
+| The output is kept from an earlier run | The ledger has no times. |
+| The script's disk or the node's has another clock, or whole seconds | Each side dates by its own. |
+| A folder holds a file from before its last writer | Only the last writer's times are sent. |
 
 ## Whole seconds
 

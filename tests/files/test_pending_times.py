@@ -64,3 +64,31 @@ print(seen == date("restart"))
     study = Study(EMBEDDED, tmp_path)
     assert study.run(lines + FAIL, status=1).stdout == "True\n"
     assert study.run(lines).stdout == "True\n"
+
+
+@pytest.mark.parametrize("between", ["pass", "int(done)"])
+def test_a_tasks_program_sees_the_times_that_the_script_will(tmp_path, between):
+    body = f"""
+        import subprocess
+        from pathlib import Path
+
+        @task
+        def write(old: tessel.ReadFile, new: tessel.WriteFile, folder: tessel.WriteDir):
+            os.mkdir(folder)
+            for path in (folder + "/a", new, folder + "/b"):
+                Path(path).write_text(Path(old).read_text())
+            return 1
+
+        def date(path: tessel.ReadFile, folder: tessel.ReadDir):
+            return subprocess.check_output(["stat", "-c%y", path, folder + "/a", folder + "/b"])
+
+        Path("r0").write_text("1990")
+        seen = []
+        for year in (1, 2, 3):
+            done = write(f"r{{year - 1}}", f"r{{year}}", f"d{{year}}")
+            {between}
+            seen.append(task(date)(f"r{{year}}", f"d{{year}}"))
+        print([each == date(f"r{{year}}", f"d{{year}}") for year, each in enumerate(seen, 1)])
+    """
+    outcome = run(EMBEDDED, tmp_path, body)
+    assert outcome.stdout == "[True, True, True]\n", str(outcome)

@@ -120,7 +120,8 @@ class Link(Batch):
         self._on_progress, self._before_blocking = on_progress, before_blocking
         self._before_waiting, self._layers_of = before_waiting, layers_of
         self.is_reusable = keep > 0
-        #: These four are called on a background thread.
+        #: These five are called on a background thread.
+        self.on_written: Callable[[dict[int, tuple[int, int]]], None] = lambda times: None
         self.on_snapshot: Callable[[Snapshot], None] = lambda snapshot: None
         self.on_recorded: Callable[[int], None] = lambda length: None  #: Of the ledger.
         self.on_late_write: Callable[[LateWrite], None] = lambda write: None
@@ -517,6 +518,8 @@ class Link(Batch):
                 if not self._on_progress(settled, reports):
                     self.settled = settled
                 self._released = released
+            case wire.Written(times):
+                self.on_written(times)
             case wire.Values(request, first, values):
                 self._join_pieces(values)
                 self._values.get(request, [])[first : first + len(values)] = values

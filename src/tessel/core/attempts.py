@@ -30,6 +30,7 @@ class Unit:
     pieces: int = 0  #: Of a bundle.
     expected_bytes: int = 0
     sent_at: float = 0.0
+    whole_sent_at: float = 0.0  #: That of the unit whose first tasks these are.
     was_queued: bool = False  #: Its node had too few free cores then.
     fetched: Collection[int] = ()  #: The extents that its node was told to get.
     stage: Stage = Stage.SENT

@@ -15,6 +15,7 @@ import heapq
 from collections import Counter, deque
 from dataclasses import dataclass, field
 
+from tessel.core import written
 from tessel.core.attempts import Stage, Unit
 from tessel.core.columns import gather
 from tessel.core.copies import Copies, Pack
@@ -28,6 +29,7 @@ from tessel.core.tables import DONE, RAN
 from tessel.core.underway import Underway
 from tessel.protocol.nodes import Ping, Ran, Recorded
 from tessel.protocol.offers import WORTH_KEEPING_SECONDS
+from tessel.protocol.script import Written
 
 _REPAIR_ATTEMPTS = 2  # After these, it is quicker to run the unit again than to keep trying.
 
@@ -53,6 +55,7 @@ class Commits:
     ) -> None:
         self._underway, self._outbox = underway, outbox
         self.executed = 0
+        self.unix_lead_ns = 0  #: How far Unix time is ahead of the master's `now`.
         self._repeats = Repeats(graph, outbox)
         self._graph, self._copies, self._ledger, self._lineage = graph, copies, ledger, lineage
         self._makers: dict[int, Unit] = {}  # By extent, until the unit is done.
@@ -74,6 +77,7 @@ class Commits:
     def split(self, unit: Unit, count: int) -> Unit:
         """Return a unit's first tasks as a unit of their own, which the rest then follows."""
         head = Unit(unit.tasks[:count], host=unit.host, cores=unit.cores)
+        head.whole_sent_at = unit.sent_at
         del unit.tasks[:count]
         if unit.crew:  # No other lane has read from the rest.
             head.crew, unit.crew = unit.crew, []
@@ -121,6 +125,10 @@ class Commits:
         if message.small is not None:
             self._graph.extents.remember(numbers[0], message.small)
         self._graph.have_run(unit.tasks)
+        if outcome.written:
+            new = {task for task in unit.tasks if task not in self._lineage.revived}
+            sent_ns = int((unit.sent_at or unit.whole_sent_at) * 10**9) + self.unix_lead_ns
+            self._outbox.tell(Written(written.take(self._graph, sent_ns, outcome.written, new)))
         unit.outcome, unit.stored = message.outcome, message.outcome.stored
         if self._lineage.revived:
             self._check_revived(unit)

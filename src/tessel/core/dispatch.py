@@ -8,7 +8,7 @@ from itertools import chain, filterfalse
 
 import msgspec
 
-from tessel.core import teams
+from tessel.core import teams, written
 from tessel.core.attempts import Stage, Unit
 from tessel.core.backlog import Backlog
 from tessel.core.columns import gather
@@ -390,6 +390,8 @@ class Dispatcher:
     def _locate(self, plan: Plan) -> bool:
         unstored = len(plan.body.unstored)
         self._forwarding.prepare(plan, self._lineage.revived)
+        if self._graph.has_written:
+            written.give(self._graph, plan.body)
         if len(plan.body.unstored) < unstored:
             self._planner.weigh_again(plan)
         self._planner.locate(plan)

@@ -91,6 +91,7 @@ class Graph:
         #: Versions that lineage made again with no checksum to compare, and in which epoch.
         self.remade: dict[int, int] = {}
         self.has_grounds = False  #: Whether calls may have any; see `tessel.protocol.ground`.
+        self.has_written = False  #: Whether any version has a time; see `core.written`.
         self.unburdened: set[int] = set()  #: Failed tasks that have let go of their inputs.
         self.last_raised: set[int] = set()  #: Those that keep them, since they may end the script.
         self._settled = 1

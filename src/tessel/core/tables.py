@@ -66,10 +66,12 @@ class Versions(Table):
     start: Column
     size: Column
     checksum: Column  #: Kept after it is freed. 0 if it was never stored.
+    written: Column  #: The Unix time of its last file, in nanoseconds, or 0.
 
     LAYOUT: ClassVar = {
         **dict.fromkeys(("producer", "references", "last_edge", "extent", "start"), "i"),
         "size": "q",
+        "written": "q",
         "checksum": "Q",
     }
 

@@ -356,6 +356,7 @@ class MasterProcess:
             return
         pulse()  # The loop's own goes by CPU time, of which we may get little.
         master.now = time.monotonic()
+        master.commits.unix_lead_ns = time.time_ns() - time.monotonic_ns()
         try:
             handler(master, *arguments)
         except _STOPPING as error:

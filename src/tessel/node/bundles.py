@@ -128,6 +128,7 @@ def _excerpt(
     piece.refusing, piece.untracked = body.refusing, body.untracked
     piece.fleeting, piece.expected = body.fleeting, body.expected
     piece.retired, piece.remade = body.retired, body.remade
+    piece.written = body.written
     piece.given = {t: body.given[t] for call in calls if (t := call.ticket) in body.given}
     piece.starts = {t: body.starts[t] for call in calls if (t := call.ticket) in body.starts}
     piece.orders = {t: body.orders[t] for call in calls if (t := call.ticket) in body.orders}
@@ -176,6 +177,7 @@ def _merge(pieces: list[tuple[list[int], Finished]]) -> Finished:
         went_outside=any(outcome.went_outside for outcome in outcomes),
         timed=dict(pair for outcome in outcomes for pair in outcome.timed.items()),
         orders=dict(pair for outcome in outcomes for pair in outcome.orders.items()),
+        written=dict(pair for outcome in outcomes for pair in outcome.written.items()),
         rooted=[version for outcome in outcomes for version in outcome.rooted],
         placed=[ticket for outcome in outcomes for ticket in outcome.placed],
         raised=[ticket for outcome in outcomes for ticket in outcome.raised],

@@ -1,7 +1,8 @@
 """Modification times for published files, in the order in which their tasks were called.
 
-Scripts pick the newest restart file by its time, but files reach the disk in any order. So one that
-comes after a later task's, or after one that the script wrote later, is dated just before that.
+Scripts pick the newest restart file by its time, but files reach the disk in any order. Each has
+the time of its writing, which later tasks see too, unless an earlier task's is later. One that comes
+after a later task's, or after one that the script wrote later, is dated just before that.
 
 Times come from the clock of the file system that the file goes to. That cannot show the order of
 files that came within one of its ticks, nor any order of change times. `true_times` has those.
@@ -16,6 +17,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import cache
+from heapq import heappop, heappush
 from os import lstat  # By name, because the one in `os` gets wrapped.
 from stat import S_ISDIR, S_ISREG
 from typing import NamedTuple
@@ -25,6 +27,7 @@ from tessel.paths import true_times
 from tessel.paths.hooks import unwatched
 from tessel.paths.merge import are_same
 from tessel.paths.probes import exists
+from tessel.protocol.work import WrittenTimes
 from tessel.system import clocks
 from tessel.trees.tree import FRESH, Stamp, Tree
 from tessel.values import origin
@@ -36,6 +39,7 @@ _TICK_NS = 10**7
 _OPEN_AT_ONCE = 16  # How many files the script's threads may be about to open.
 _ROOM_NS = 100 * _STEP_NS  # For the calls between two writes, where a clock shows nothing of it.
 _DOUBT_NS = 5 * _TICK_NS  # Of another machine's clock.
+_OFFERS_KEPT = 4096  # Beyond that, settled ones go into the timeline, where they take less room.
 _divided: dict[range, int] = {}  # Into how many times, where another count would give other ones.
 
 
@@ -45,9 +49,37 @@ class _Timeline:
     def __init__(self) -> None:
         self.tickets, self.times = array("q", [0]), array("q", [0])
         self._steps = array("q", [_STEP_NS])
-        self._adding = threading.Lock()  # Any of the script's threads may write a file.
+        self._adding = threading.RLock()  # Any of the script's threads may write a file.
+        self._offers: WrittenTimes = {}
+        self._offered: list[int] = []  # A heap of their versions.
+
+    def offer(self, times: WrittenTimes, settled: int) -> None:
+        """Take the times at which tasks wrote. A later attempt's replace an earlier one's."""
+        with self._adding:
+            for version in times:
+                if version not in self._offers:
+                    heappush(self._offered, version)
+            self._offers |= times
+            while len(self._offered) > _OFFERS_KEPT and self._offered[0] < settled:
+                self.accept(self._offered[0], 1)
+
+    def accept(self, ticket: int, ranks: int) -> None:
+        """Give out the offered times up to this version's, as far as the order allows."""
+        with self._adding:
+            while self._offered and self._offered[0] <= ticket:
+                when, count = self._offers.pop(version := heappop(self._offered))
+                if not count:
+                    self._extend(version, ranks, when)
+                elif version > self.tickets[-1]:
+                    self._extend(version - 1, ranks, when - count * _STEP_NS)
+                    self.add(version, when, count * _STEP_NS)
 
     def reach(self, ticket: int, ranks: int, now: int) -> None:
+        with self._adding:
+            self.accept(ticket, ranks)
+            self._extend(ticket, ranks, now)
+
+    def _extend(self, ticket: int, ranks: int, now: int) -> None:
         """Leave room for each version up to this one, before `now` if there is enough."""
         if (steps := ticket - self.tickets[-1]) > 0:
             wanted = _STEP_NS * max(ranks, _USUAL_RANKS)
@@ -149,6 +181,13 @@ class Dates:
         first, last = (run := this_run()).start, max(run.stop, timeline.times[-1])
         return {when: timeline.version_at(when) for when in times if first <= when <= last}
 
+    def saw_written(self, times: WrittenTimes, settled: int) -> None:
+        """Tasks have written files, at these times. A node's clock may be fast."""
+        lead = max((when for when, _ in times.values()), default=0) - time.time_ns()
+        if lead > 0:
+            times = {version: (when - lead, count) for version, (when, count) in times.items()}
+        self._timelines[_LOCAL].offer(times, settled)
+
     def saw_write(self, path: str, *, is_of_status: bool = False) -> None:
         """The script is about to write a file, which must not seem older than tasks' files."""
         last, (device, folder) = self._next_ticket() - 1, _locate(os.path.dirname(path) or "/")
@@ -156,6 +195,7 @@ class Dates:
             self._read_clock(device, folder)
         if (timeline := self._timelines.get(device)) is None:
             return
+        timeline.accept(last, 1)
         tick, (lead, resolution) = self._tick(device), self._clocks[device]
         follows_call, self._wrote_at = last > self._wrote_at, last
         least = min(tick - max(resolution, _DOUBT_NS), _changed(path) + 1) if lead else tick

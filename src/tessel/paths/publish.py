@@ -80,6 +80,7 @@ class Publisher:
         self.overwriting: dict[str, tuple[int, str]] = {}
         self.dates = Dates(lambda: link.next_ticket)
         self.dates.before_reach = past.find_open_writes
+        link.on_written = lambda times: self.dates.saw_written(times, link.settled)
         past.on_open_write = self.dates.saw_open_write
         snapshots.before_times = self.dates.date_own_files
         self.fetched_bytes = 0  #: Of the versions that were not staged.

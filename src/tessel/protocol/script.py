@@ -296,6 +296,12 @@ class Progress(Message):
     length: int = 0  #: Of the ledger.
 
 
+class Written(Message):
+    """Calls have written files. It comes before those can be fetched, and for each attempt."""
+
+    times: dict[int, tuple[int, int]]  #: See `work.WrittenTimes`.
+
+
 class Cramped(Message):
     """Comes every few seconds while the nodes are short of room. See `client/drops.py`."""
 
@@ -332,6 +338,7 @@ ToScript = (
     | Answer
     | Tried
     | Progress
+    | Written
     | Cramped
     | Notice
     | Stopped

@@ -45,6 +45,9 @@ ALL_PASSING = b"0" * 8  #: The second digest, for a folder that holds an earlier
 #: Before an untracked path, this asks for the opposite: to follow a folder that is in TMPDIR.
 WATCHED = b"+"
 HAS_THREADS = b"!"  #: In place of such a path: the script has started a thread of its own.
+#: By version: when its last file was written, and how many times, a microsecond apart, it needs.
+#: A ticket stands for the call's undeclared files, and has 0 for that.
+WrittenTimes = dict[int, tuple[int, int]]
 
 
 class Setup(Record):
@@ -157,6 +160,7 @@ class Body(Record):
     orders: dict[int, bytes] = msgspec.field(default_factory=dict)
     trial: Trial = Trial.NONE
     has_kept: bool = False  #: Whether the job has a kept worker.
+    written: dict[int, int] = msgspec.field(default_factory=dict)  #: Inputs' times, by version.
 
     def reports(self, stored: list["Stored"]) -> list[int]:
         tickets = {call.ticket for call in self.calls}
@@ -276,6 +280,7 @@ class Outcome(Record):
     orders: dict[int, bytes] = msgspec.field(default_factory=dict)
     is_kept: bool = False  #: Its worker is to run nothing but `Trial.AFTER_OTHERS`.
     sample: bytes = b""  #: A trial's; see `values.residue`.
+    written: WrittenTimes = msgspec.field(default_factory=dict)
 
 
 class Finished(Message):

@@ -205,6 +205,7 @@ def _finished(unit: _Unit, outcome: Outcome, parts: list[Part]) -> Finished:
     outcome.went_outside = bool(_take_outings())
     outcome.timed = unit.outputs.timed.copy()
     outcome.orders = unit.outputs.orders.copy()
+    outcome.written = unit.outputs.written.copy()
     outcome.rooted = unit.outputs.rooted[:]
     outcome.raised = unit.outputs.raised[:]
     outcome.is_doubtful = unit.outputs.is_doubtful and not outcome.continuing

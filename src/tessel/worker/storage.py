@@ -55,6 +55,8 @@ class Inputs:
         self._inline, self._places, self.extents = body.inline, body.places, extents
         self._recipes, self._fleeting, self.expected = body.recipes, body.fleeting, body.expected
         self.orders = body.orders
+        self.written = dict(body.written)  #: The unit's own outputs are added.
+        self.written_until = time.time_ns()  #: Its next output is to be later.
         self._pinned: dict[str, int] = {}
 
     def pin(self) -> None:
@@ -207,6 +209,7 @@ class Outputs:
         self.rooted: list[int] = []
         self.timed: dict[int, bool] = {}
         self.orders: dict[int, bytes] = {}
+        self.written: dict[int, tuple[int, int]] = {}
         self.raised: list[int] = []
         self.is_doubtful = False
         self.bases: dict[int, list[int]] = {}

@@ -99,6 +99,7 @@ class Collector:
         found = [(use, v, self._review(use, v, failed)) for v, use in enumerate(written, first)]
         if note := layout.order.stamp(self._reviewed):
             self._outputs.orders[call.ticket] = note
+        self._outputs.written.update(layout.order.date(self._reviewed))
         changes = [(use, each) for use, _, each in found if isinstance(each, dict)]
         blind = [use.real for use in written if use.mode & REPLACES and not use.sources]
         if note := inodes.fates(changes, sorted({*layout.occupied, *blind}), self.unlinked):

@@ -1,15 +1,17 @@
 """Giving a call's inputs their modification times.
 
 A file of the script's gets its real time, and so does one whose time a task has set. Any other has
-only a `Moment`, and gets a recent time that puts it in program order among all of the call's files.
+a `Moment`. It gets the time of its writing if that is known, and is in program order among all of
+the call's files. If not, it gets a made-up one that is.
 """
 
 import os
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cache
+from itertools import accumulate
 from typing import NamedTuple
 
 from tessel.system import clocks
@@ -19,7 +21,7 @@ from tessel.worker.files.view import View
 Moment = tuple[int, int]
 Origin = int | Moment  #: What a time stands for: a real one, or a moment.
 
-_STEP_NS = 1000  # A float of seconds can just show it.
+STEP_NS = 1000  # A float of seconds can just show it.
 _TICK_NS = 10**7
 _LAST: Moment = sys.maxsize, 0
 
@@ -52,8 +54,8 @@ def _clock(folder: str) -> tuple[int, int]:
 class Dating:
     """One call's."""
 
-    def __init__(self, view: View) -> None:
-        self._view = view
+    def __init__(self, view: View, written: Mapping[int, int]) -> None:
+        self._view, self._written = view, written
         view.statuses.finer.clear()
         self._ahead_ns, self._resolution_ns = _clock(view.root)
         self._tick_ns = max(_TICK_NS, self._resolution_ns)
@@ -133,7 +135,9 @@ class Dating:
             if any(_between(ends, [*moments, *dict(fixed), *others])):
                 return None
         fixed += (pair for ends in (*kept, self.settled) for pair in ends.items())
-        times, step = dict(fixed), max(_STEP_NS, self._resolution_ns)
+        if self._is_exact:
+            fixed += self._as_written(moments, dict(fixed))
+        times, step = dict(fixed), max(STEP_NS, self._resolution_ns)
         room = step * (len(moments) + 1)
         latest = self._began_ns - (not self._is_exact) * self._tick_ns
         when = max([latest, *(each + room for _, each in fixed)])
@@ -142,6 +146,28 @@ class Dating:
                 return None
             when = times[moment] = known or when - step
         return times
+
+    def _as_written(
+        self, moments: set[Moment], fixed: dict[Moment, int]
+    ) -> list[tuple[Moment, int]]:
+        """Return the times of writing that are past, and leave a step for each other moment."""
+        ordered, now = sorted(moments | fixed.keys()), time.time_ns()
+        limits = [fixed[each] - at * STEP_NS for at, each in enumerate(ordered) if each in fixed]
+        limits = list(accumulate(reversed(limits), min, initial=sys.maxsize))
+        found, least = [], 1
+        for at, moment in enumerate(ordered):
+            when = fixed.get(moment) or self._written.get(moment[0], 0) + moment[1] * STEP_NS
+            if moment in fixed:
+                limits.pop()
+            elif least <= when - at * STEP_NS <= limits[-1] and when <= now:
+                found.append((moment, when))
+            else:
+                continue
+            least = max(least, when - at * STEP_NS)
+        while found and self._began_ns <= found[-1][1]:
+            time.sleep(0.0005)
+            self._began_ns = self._now()
+        return found
 
 
 def _between(ends: dict[Moment, int], moments: Iterable[Moment]) -> Iterator[bool]:

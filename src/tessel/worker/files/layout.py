@@ -156,7 +156,7 @@ class Layout:
         if directory:
             workdir.depend()
         self._directory = _absolute(origin.directory, directory)
-        self.dating = Dating(view)
+        self.dating = Dating(view, inputs.written)
         self.order = Order(call, inputs, view, self.dating)
         self.uses: list[Use] = []
         self.links: dict[str, str] = {}  #: Those that the spellings go through, with their targets.

@@ -1,13 +1,14 @@
-"""When each of a call's outputs was written, with no reading of a clock; see `tree.Stamp`."""
+"""When each of a call's outputs was written. A `tree.Stamp` holds no reading of a clock."""
 
 import os
 from functools import cached_property
 from typing import NamedTuple
 
-from tessel.protocol.work import Call
+from tessel.protocol.work import Call, WrittenTimes
+from tessel.system import clocks
 from tessel.system.holes import Holes, holes_of
 from tessel.values.times import squeeze, unsqueeze
-from tessel.worker.files.dating import Dating
+from tessel.worker.files.dating import STEP_NS, Dating
 from tessel.worker.files.stamps import NOW, Stamper, When
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
@@ -15,6 +16,8 @@ from tessel.worker.storage import Inputs
 #: How far before the call some of its inputs were made, by position; each output's times; and its
 #: holes, which depend on the node's disk.
 _Note = tuple[dict[int, int], list[list[When]], list[dict[str, Holes]]]
+_GAP_NS = 32 * STEP_NS  # Before a call's outputs, for its undeclared files.
+_EARLY_NS = 10**6  # So that the next call need not wait for the files' clock to pass a time.
 
 
 class Output(NamedTuple):
@@ -60,6 +63,24 @@ class Order:
         rows = [[own[name] for name in sorted(own)] for own in times]
         is_plain = not self._backs and [when for row in rows for when in row] in ([], [NOW])
         return b"" if is_plain and not any(holes) else squeeze((self._backs, rows, holes))
+
+    def date(self, outputs: list[Output]) -> WrittenTimes:
+        """Return the times that later calls and the script are to see, if the order allows."""
+        if not outputs:
+            return {}
+        inputs, ticket = self._inputs, self._call.ticket
+        counts = [max(1, len(output.files)) for output in outputs]
+        counts[0] = sum(counts)  # All may count as written with the first.
+        lead = (outputs[0].version - ticket - 1) * STEP_NS
+        start = clocks.local().now_ns - _EARLY_NS - sum(counts) * STEP_NS - lead
+        when = max(start, inputs.written_until + _GAP_NS)
+        times, when = {ticket: (when, 0)}, when + lead
+        for output, count in zip(outputs, counts, strict=True):
+            inputs.written_until = when = when + count * STEP_NS
+            times[output.version] = when, count
+            if ticket not in inputs.orders:  # One that is made again keeps its time.
+                inputs.written[output.version] = when
+        return times
 
     def _holes(self, output: Output) -> dict[str, Holes]:
         paths = ((name, self._view.root + output.path + name) for name in output.files)
