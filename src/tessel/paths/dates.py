@@ -1,8 +1,8 @@
 """Modification times for published files, in the order in which their tasks were called.
 
 Scripts pick the newest restart file by its time, but files reach the disk in any order. Each has
-the time of its writing, which later tasks see too, unless an earlier task's is later. One that comes
-after a later task's, or after one that the script wrote later, is dated just before that.
+the time of its writing, which later tasks see too, unless an earlier task's is later. One that
+comes after a later task's, or after one that the script wrote later, is dated just before that.
 
 Times come from the clock of the file system that the file goes to. That cannot show the order of
 files that came within one of its ticks, nor any order of change times. `true_times` has those.

@@ -1,7 +1,7 @@
 #: Wrong answers
 #: A task's programs, compiled code and installed libraries can see another time on a finished, unsynced output than the script does. That takes
 #: a file written out of turn (by the script while the writer ran, or by an earlier call after it), a resume, a disk or node with another clock or
-#: whole seconds, or a folder's file from before its last writer. `--check` finds it. Sync the file first.
+#: whole seconds, or a folder's file from before its last writer. Sync the file first.
 #: Shows: another stdout: exit status 0
 """The script writes a file while a call runs. A program then asks for the time of its output."""
 

@@ -27,4 +27,4 @@ seen = []
 for member in range(4):
     write(f"restart{member}", 3 - member)
     seen.append(task(date)(f"restart{member}"))
-print(seen[3] == date("restart3"))
+print(seen == [date(f"restart{member}") for member in range(4)])
