@@ -544,3 +544,36 @@ def test_a_helper_is_not_lost_in_silence_with_its_worker(tmp_path, deed):
     assert len(re.findall(notice, outcome.stderr)) == 1, str(outcome)
     is_refused = "saver running, which wrote notes" in outcome.stderr
     assert bool(outcome.status) == is_refused == (deed == "write"), str(outcome)
+
+
+def write_just_before_the_end(cluster, folder, mode):
+    body = f"""
+        import threading
+
+        def save(gate, done):
+            open(gate).close()
+            with open("late", {mode!r}) as file:
+                file.write("row")
+            open(done, "w").close()
+
+        @task
+        def model(gate, done):
+            threading.Thread(target=save, args=[gate, done], daemon=True).start()
+
+        os.mkfifo(gate := tessel.untracked(os.path.abspath("gate")))
+        os.mkfifo(done := tessel.untracked(os.path.abspath("done")))
+        tessel.sync(model(gate, done))
+        open(gate, "w").close()
+        open(done).close()
+    """
+    return run(cluster.runner, folder, body)
+
+
+def test_a_file_written_just_before_the_end_stops_the_job(cluster, tmp_path):
+    outcome = write_just_before_the_end(cluster, tmp_path, "w")
+    assert outcome.status and "late was written after that task" in outcome.stderr, str(outcome)
+
+
+def test_a_row_added_just_before_the_end_arrives(cluster, tmp_path):
+    outcome = write_just_before_the_end(cluster, tmp_path, "a")
+    assert (outcome.status, outcome.files.get("late", "  ")[1]) == (0, b"row"), str(outcome)

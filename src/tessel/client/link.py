@@ -32,7 +32,17 @@ from tessel.client.tidying import Tidying
 from tessel.launch.masters import Master
 from tessel.protocol import script as wire
 from tessel.protocol.deeds import Deed, Deeds
-from tessel.protocol.files import LateWrite, Lend, Loan, Reclaim, Small, Stage, Staged
+from tessel.protocol.files import (
+    LastLook,
+    Late,
+    LateWrite,
+    Lend,
+    Loan,
+    Reclaim,
+    Small,
+    Stage,
+    Staged,
+)
 from tessel.protocol.framing import Channel, Message
 from tessel.protocol.insight import Doing, Observe, Snapshot
 from tessel.protocol.job_names import Wanted
@@ -125,6 +135,7 @@ class Link(Batch):
         self.on_snapshot: Callable[[Snapshot], None] = lambda snapshot: None
         self.on_recorded: Callable[[int], None] = lambda length: None  #: Of the ledger.
         self.on_late_write: Callable[[LateWrite], None] = lambda write: None
+        self._has_helpers = False  # Whether a task has left a thread or a program running.
         self.on_notice: Callable[[str], None] = print_notice
         #: Called on the thread that is about to wait, with whether that is for the window.
         self.on_wait: Callable[[bool], None] = lambda for_window: None
@@ -356,6 +367,13 @@ class Link(Batch):
             message = replace(message, site=as_text(message.site))
         self._send(message)
 
+    def take_last_look(self, are_dealt_with: Callable[[], bool]) -> None:
+        """Wait for all late writes so far."""
+        if self._has_helpers:
+            request = next(self._requests)
+            self._ask(LastLook(request), request)
+            self._wait(are_dealt_with)
+
     def fence(self) -> None:
         """Raise JobStopped if a later run had taken the job over when this was called."""
         request = next(self._requests)
@@ -533,6 +551,8 @@ class Link(Batch):
                 self.staged[version] = message
             case Small(versions):
                 self.small |= dict.fromkeys(versions)
+            case LateWrite(Late.LEFT):
+                self._has_helpers = True
             case LateWrite():
                 self.on_late_write(message)
             case Snapshot():

@@ -21,6 +21,7 @@ from tessel.core.graph import Graph
 from tessel.core.history import History
 from tessel.core.hosts import Halt, Host
 from tessel.core.laggards import Laggards
+from tessel.core.last_looks import LastLooks
 from tessel.core.ledger import Ledger, read_batches
 from tessel.core.lineage import Lineage
 from tessel.core.placement import Placement
@@ -40,7 +41,7 @@ from tessel.core.undeclared.retiring import Retiring
 from tessel.core.underway import Underway
 from tessel.core.writers import Writers
 from tessel.protocol import nodes, script
-from tessel.protocol.files import Late, LateWrite
+from tessel.protocol.files import LastLook, Late, LateWrite
 from tessel.protocol.framing import Address
 from tessel.protocol.heads import JobRecord
 from tessel.protocol.offers import Lapsed
@@ -159,6 +160,7 @@ class Master:
         self._appended_at = self._reported_at = self._ticked_at = self._cramped_at = now
         self._was_full = False  # Since the script was last told of the room.
         self._setbacks = Setbacks()
+        self._last_looks = LastLooks(outbox)
 
     def on_script(self, message: script.ToMaster) -> None:
         graph = self.graph
@@ -195,6 +197,8 @@ class Master:
                 self.dispatcher.try_call(message, self.now)
             case script.Measure(request):
                 self._measures.append(request)
+            case LastLook():
+                self._last_looks.ask(message)
             case script.Release(request):
                 self.deliveries.release(request)
             case script.Put(part):
@@ -228,6 +232,7 @@ class Master:
         host.alive = False
         for word in host.last_words.values():
             self.outbox.tell(word)
+        self._last_looks.strike_off(host)
         for unit in self.dispatcher.units.values() if self.now >= host.ends_at else ():
             if host in (unit.host, *unit.team):
                 self.dispatcher.walltimes.on_cut_off(unit, self.now)
@@ -294,7 +299,11 @@ class Master:
                 self.roster.on_usage(host, message, self.now)
                 if host.low_on_space and not was_low:
                     self.writers.spare(host)
+            case LastLook():
+                self._last_looks.strike_off(host)
             case LateWrite():
+                if message.how is Late.LEFT:
+                    self._last_looks.add(host)
                 message.call = self.graph.describe(self.graph.versions.producer[message.starter])
                 if message.how is Late.STAYS:
                     message.how, host.last_words[message.helper] = Late.DIED, message

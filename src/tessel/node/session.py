@@ -18,6 +18,7 @@ from tessel.node.orphans import Heir, News, Orphans, Pool, went_well
 from tessel.node.probe import probe
 from tessel.node.writer import Later, OpenPacks, PackWriter
 from tessel.protocol import nodes as wire
+from tessel.protocol.files import LastLook
 from tessel.protocol.framing import Address, Message
 from tessel.protocol.nodes import Cause, Extent, Ran, Returned, Usage
 from tessel.protocol.offers import ORPHANS_PIPE, WORTH_KEEPING_SECONDS, Adopt, Decline
@@ -58,6 +59,7 @@ class Workers(Pool, Protocol):
     def engage(self, unit: int, role: Role) -> None: ...
     def feed(self, unit: int, feed: Feed) -> None: ...
     def on_shown(self, pipe: int) -> None: ...
+    def take_last_look(self, look: LastLook) -> None: ...
 
 
 class Session:
@@ -150,6 +152,8 @@ class Session:
                 self._orphans.on_shown()
             case wire.Shown(pipe):
                 self._workers.on_shown(pipe)
+            case LastLook():
+                self._workers.take_last_look(message)
             case wire.Probe(peers, number):
                 probe(self._network, self._address, peers, partial(self._on_probed, number))
 

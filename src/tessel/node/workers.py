@@ -28,7 +28,7 @@ from tessel.node.stderr import StderrPipe
 from tessel.node.stillness import Stillness
 from tessel.node.stopwatch import Sampler, Stopwatch
 from tessel.protocol import template
-from tessel.protocol.files import Late, LateWrite
+from tessel.protocol.files import LastLook, Late, LateWrite
 from tessel.protocol.framing import Message
 from tessel.protocol.nodes import Cause, Reserved, Returned, Unfit
 from tessel.protocol.work import (
@@ -53,7 +53,8 @@ _IDLE_SECONDS = 60.0
 _MEMORY_POLL_SECONDS, _MEMORY_POLL_SHARE = 0.1, 0.1  # The most of the node's time that it takes.
 _WARM_SECONDS = 0.1  # By then, a job has given up its claims on the nodes that it won't use.
 _File = socket.socket | BinaryIO
-_News = Feed | Spent | LateWrite | Finished | Corrupt | Full | Listening | Unshared
+_News = Feed | Spent | LateWrite | LastLook | Finished | Corrupt | Full | Listening | Unshared
+_LAST_LOOK_SECONDS = 30.0  # A worker that takes longer over one counts as lost.
 _FEW_IDLE = 4  # With more, a new worker takes the place of one.
 _SIGNAL_NAMES = {number.value: number.name for number in signal.Signals}
 
@@ -75,6 +76,7 @@ class _Worker:
     idle_since: float = 0.0
     is_spent: bool = False
     last_word: LateWrite | None = None  # For the script, if it is lost.
+    has_helpers: bool = False
     has_crashed: bool = False  # Its files are being kept, and its unit is then returned.
     stopped: Stopped = field(default_factory=Stopped)
     stillness: Stillness = field(default_factory=Stillness)
@@ -119,6 +121,7 @@ class WorkerPool:
         self._idle: list[_Worker] = []
         self._kept: _Worker | None = None  # Between its trials.
         self._by_unit: dict[int, _Worker] = {}
+        self._looking: dict[_Worker, LastLook] = {}  # They have yet to send it back.
         self._control: socket.socket | None = None
         self._pipes: list[StderrPipe] = []  # One for each template that there has been.
         # For the template, whose socket holds under 300. A Fork goes with the worker's files.
@@ -169,6 +172,17 @@ class WorkerPool:
     def skip_unshown(self) -> None:
         for pipe in self._pipes:
             pipe.skip_unshown()
+
+    def take_last_look(self, look: LastLook) -> None:
+        for worker in filter(None, [*self._idle, self._kept]):
+            if worker.has_helpers:
+                self._looking[worker] = look
+                worker.send(look)
+                worker.timers["look"] = self._loop.call_later(
+                    _LAST_LOOK_SECONDS, self._lose, worker, Cause.KILLED, "does not answer"
+                )
+        if not self._looking:
+            self._session.line.send(look)
 
     def end_idle(self) -> None:
         for worker in filter(None, [*self._idle, self._kept]):
@@ -313,7 +327,11 @@ class WorkerPool:
                     self._lose(worker, Cause.KILLED, "lost its template process")
 
     def _on_news(self, worker: _Worker, news: _News) -> None:
+        if isinstance(news, LastLook):
+            self._end_look(worker)
+            return
         if isinstance(news, LateWrite):
+            worker.has_helpers |= news.how is Late.LEFT
             if news.how is Late.STAYS:
                 worker.last_word = msgspec.structs.replace(news, how=Late.DIED)
             self._session.line.send(news)
@@ -353,6 +371,12 @@ class WorkerPool:
                     self._end(self._kept)
                 self._kept = self._idle.pop()
         self._session.on_worker(unit, news)
+
+    def _end_look(self, worker: _Worker) -> None:
+        if timer := worker.timers.pop("look", None):
+            timer.cancel()
+        if (look := self._looking.pop(worker, None)) and not self._looking:
+            self._loop.call_soon(self._session.line.send, look)  # After a lost one's last word.
 
     def _enforce_limits(self, worker: _Worker, helpers: int = 0) -> None:
         """They hold only while the task's own code runs. `helpers` are bytes that are not its."""
@@ -425,6 +449,7 @@ class WorkerPool:
 
     def _forget(self, worker: _Worker) -> None:
         self._vacate(worker)
+        self._end_look(worker)
         self._workers.pop(worker.number, None)
         if worker is self._kept:
             self._kept = None

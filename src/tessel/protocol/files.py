@@ -44,6 +44,7 @@ class Late(IntEnum):
     UNBOUND = 4  #: A helper has missed a global, which is named in place of a path.
     STAYS = 5  #: The worker has one that may wake unasked. The node and the master keep this,
     DIED = 6  #: and pass it on in this form if they lose that worker.
+    LEFT = 7  #: The worker has its first helper, so it is due a `LastLook`.
 
 
 class LateWrite(Message):
@@ -59,6 +60,15 @@ class LateWrite(Message):
     attempt: int = 0  #: A number that this attempt's ticket has too.
     #: Of what the attempt left there. 0 if it changed nothing, and None if that says too little.
     digest: int | None = None
+
+
+class LastLook(Message):
+    """From a script that is ending, by way of its master and nodes, to workers with helpers.
+
+    Workers and nodes send it back, after any `LateWrite` that they had yet to tell of.
+    """
+
+    request: int
 
 
 class Loan(Record):

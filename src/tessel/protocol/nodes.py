@@ -4,7 +4,7 @@ from enum import Enum
 
 import msgspec
 
-from tessel.protocol.files import LateWrite, Loan
+from tessel.protocol.files import LastLook, LateWrite, Loan
 from tessel.protocol.framing import Address, Message, Record
 from tessel.protocol.offers import Adopt, Decline, Lapsed, Offer
 from tessel.protocol.peeks import Find, Layer, Tail
@@ -300,7 +300,9 @@ class Found(Record):
 
 Request = Read | Keep | Echo | Place | Tail | Find
 _Orders = Claim | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard | Probe
-FromMaster = Define | Steer | Shown | Stop | Recorded | Adopt | Decline | Reserve | _Orders
+FromMaster = (
+    Define | Steer | Shown | Stop | Recorded | Adopt | Decline | Reserve | LastLook | _Orders
+)
 ToNode = Attach | Ping | FromMaster | Read | Keep | Echo | Place | Relay
 
 
@@ -426,6 +428,7 @@ FromNode = (
     Attached
     | Unfit
     | LateWrite
+    | LastLook
     | NoRoom
     | Lapsed
     | Split

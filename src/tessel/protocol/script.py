@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from tessel.protocol.files import LateWrite, Lend, Loan, Reclaim, Small, Stage, Staged
+from tessel.protocol.files import LastLook, LateWrite, Lend, Loan, Reclaim, Small, Stage, Staged
 from tessel.protocol.framing import Message, Record
 from tessel.protocol.insight import Observe, Snapshot
 from tessel.protocol.job_names import Wanted
@@ -218,6 +218,7 @@ ToMaster = (
     | Raising
     | Retry
     | Fence
+    | LastLook
     | Stage
     | Lend
     | Reclaim

@@ -359,6 +359,8 @@ class Session(engine.Engine):
             self._waiter.ambient.run_exit_handlers()
         if ticket is None and self._waiter is not None and not isinstance(error, Exception):
             self._open().check_shared_state()
+        if ticket is None and is_success(error):
+            self._files.retirer.await_late_writes()
         self._files.publish_all(ticket, has_failed=not is_success(error))
         self._files.flush(has_raised=not isinstance(error, TaskMisuse))
         return error

@@ -62,11 +62,19 @@ class LateWrites:
         """A task ends, and this program or thread goes on."""
         self._start(view)
         with self._lock:
-            is_new = number not in self._helpers
+            is_new, is_first = number not in self._helpers, not self._helpers
             self._helpers.setdefault(number, (name, self._ticket))
             self._programs.update([number] * is_program)
+            if is_first:
+                self._tell(Late.LEFT, "")
             if is_new:
                 self._find_exposed()
+
+    def look(self) -> None:
+        """Tell now what the next poll would."""
+        if self._view:
+            with self._lock, self._view.table, suppress(OSError):
+                self._check(self._view)
 
     def offer_signals(self, view: View) -> None:
         """The script has a thread, which may be waiting for a running task's file."""

@@ -20,7 +20,7 @@ from typing import Any
 import msgspec
 
 from tessel.intercept.preload import LIBRARY
-from tessel.protocol.files import LateWrite
+from tessel.protocol.files import LastLook, LateWrite
 from tessel.protocol.framing import Channel, Message
 from tessel.protocol.work import (
     Body,
@@ -69,7 +69,7 @@ def _on_event(gauge: Gauge, event: str, arguments: tuple[Any, ...]) -> None:
 
 class Worker:
     def __init__(self, node: socket.socket, gauge: Gauge, folder: Path, outbox: Path) -> None:
-        self._channel = Channel(node, Define | Work | Feed)
+        self._channel = Channel(node, Define | Work | Feed | LastLook)
         self._messages = iter(self._channel)
         spawning.watch()
         self.executor = Executor(folder, gauge)
@@ -91,6 +91,9 @@ class Worker:
         for message in self._messages:
             if isinstance(message, Define):
                 self.executor.define(message.number, message.kind)
+            elif isinstance(message, LastLook):
+                LATE_WRITES.look()
+                self._send(message)
             elif isinstance(message, Work):  # A Feed here has come too late.
                 with LATE_WRITES:
                     news = self._run(message)
@@ -106,9 +109,9 @@ class Worker:
                 with self._lock:
                     self._channel.send(*[Spent()] * (is_spent or is_doubtful), news)
 
-    def _send(self, write: LateWrite) -> None:
+    def _send(self, news: LateWrite | LastLook) -> None:
         with self._lock:
-            self._channel.send(write)
+            self._channel.send(news)
 
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)

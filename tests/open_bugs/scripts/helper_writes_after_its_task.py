@@ -32,4 +32,3 @@ sync(start())
 os.mkdir(GO)
 while os.path.exists(GO):
     time.sleep(0.01)
-time.sleep(4)  # Its worker has to report the write.

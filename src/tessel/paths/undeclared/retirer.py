@@ -119,6 +119,16 @@ class Retirer:
         self._load(rest)
         return [task.report for task in rest if task.uses is not None]
 
+    def await_late_writes(self) -> None:
+        """Make or refuse what tasks' helpers have written. Workers look only now and then."""
+        late, link = self._late, self._link
+
+        def are_dealt_with() -> bool:
+            are_due = late.arrived or any(ticket < link.settled for ticket in late.waiting.copy())
+            return bool(self.behind) or not are_due
+
+        link.take_last_look(are_dealt_with)
+
     def close(self) -> None:
         with self._changed:
             self._is_closed = True
