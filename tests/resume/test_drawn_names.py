@@ -30,6 +30,17 @@ def test_only_a_drawn_name_stands_in(cluster, tmp_path, mode, name, left):
     assert sorted(path.read_text() for path in work.glob("set/*")) == left
 
 
+@pytest.mark.parametrize(("name", "left"), [("uuid.uuid4().hex", ["0"]), (HASH, ["0", "1"])])
+def test_a_name_is_still_drawn_after_other_members_have_finished(cluster, tmp_path, name, left):
+    source = SOURCE.replace("os.mkdir", 'if "MEMBER" in os.environ: sys.exit()\nos.mkdir')
+    for number, env in (1, {}), (1, {"MEMBER": "2"}), (1, {"MEMBER": "3"}), (0, {}):
+        script = source.format(mode="str", name=name.format(number=number), number=number)
+        write_files(work := tmp_path / "work", {SCRIPT: script})
+        outcome = cluster.runner.run(work, env=env)
+        assert outcome.status == (0 if env else number), str(outcome)
+    assert sorted(path.read_text() for path in work.glob("set/*")) == left
+
+
 def test_the_watched_function_travels_and_does_not_bind(cluster, tmp_path):
     script = """
         import os, tessel

@@ -223,7 +223,7 @@ class Transaction:
             self.run.commit()
             if work := self.run.others_work:
                 try:
-                    undo.reopen(self.job, self._version, work, print_notice)
+                    undo.reopen(self.job, self._version, work, self.run.draws, print_notice)
                 except undo.Refused as refusal:  # Another status would have this job run again.
                     where = os.path.commonpath([each.saved for each in work if each.saved] or "/")
                     print_notice(f"some stay in {where} instead ({refusal.__cause__ or refusal})")

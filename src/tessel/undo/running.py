@@ -72,6 +72,7 @@ class Run:
         self._above_undone = {each for path in self._undone for each in files.upwards(path)}
         self._process, self._is_over, self._has_asked = os.getpid(), False, False
         self.others_work: list[members.Work] = []  #: After the commit: for `opening.reopen`.
+        self.draws: list[str] = []  #: The job's tokens, which the names of that work may hold.
         self._outlook = analyses.Outlook(logged)
         self.folder_times = folder_times.FolderTimes(logged, notify)
         _hide_import_listings()
@@ -329,6 +330,8 @@ class Run:
             others = set[int]()
             if may_return:
                 self.others_work, others = members.take_out(self._index)
+            if self.others_work:
+                self.draws = stand_ins.drawn_in(self._index.logged())
             leftovers.settle(self._index, self._notify, may_return=may_return, others=others)
             tidying.sweep(self._logged)
             tidying.remove_job(self._index, but_for=ending if at_exit else "")

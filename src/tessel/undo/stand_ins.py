@@ -24,6 +24,10 @@ _MOST_TRIED = 16  # Names of each sort. One stand-in is enough, and a folder may
 _SAMPLE_BYTES = 1 << 16
 
 
+def drawn_in(runs: list[LoggedRun]) -> list[str]:
+    return [token for run in runs for token in run.noted(DRAWS)]
+
+
 class StandIns:
     def __init__(self, runs: list[LoggedRun], is_newcomer: Callable[[str], bool]) -> None:
         self._runs, self._is_newcomer = runs, is_newcomer
@@ -45,7 +49,7 @@ class StandIns:
 
     @cached_property
     def _tokens(self) -> Tokens:
-        return Tokens(token for run in self._runs for token in run.noted(DRAWS))
+        return Tokens(drawn_in(self._runs))
 
     def _newcomers(self, folder: str) -> Iterator[str]:
         return (name for name in files.names_in(folder) if self._is_newcomer(f"{folder}/{name}"))
