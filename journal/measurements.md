@@ -222,3 +222,20 @@ write a `WriteFile` went from 3 to 12 s, an `rmtree` beside unrelated tasks from
 | One task and its sync, median ms | 5.0; 4.6; 4.0 | 5.2; 4.7; 3.6 |
 
 Only the chain is outside the spread. The likely cause is the search of each small result for the job's folder, which was not timed by itself.
+
+## What the general rules of 0.4.0 cost
+
+`ab8a4c4` and `8786ed1` ran in turn, three times each, on an idle 32-core EPYC, with seed 41. Every answer was checked.
+
+| | 0.3.2 | 0.4.0 |
+| --- | --- | --- |
+| `flat`, done/s | 88,811, 121,994, 93,704 | 23,232, 19,055, 19,348 |
+| `flat`, submitted/s | 118,000, 156,564, 121,084 | 24,710, 20,096, 20,387 |
+| `chain`, µs a link | 72, 62, 80 | 150, 157, 155 |
+| `ensemble-50ms`, % | 96.5, 96.2, 96.3 | 96.0, 95.9, 95.7 |
+| `ensemble-1ms`, % | 75.0, 74.0, 73.1 | 58.2, 59.3, 55.6 |
+| `roundtrip`, median ms | 4.29, 4.78, 5.16 | 4.65, 5.06, 5.25 |
+| `startup`, s | 1.23, 1.33, 1.26 | 1.91, 1.52, 2.06 |
+
+The 50 ms ensemble lost half a point, within its allowance of two. That allowance was the only bar, and it hid a sixfold rise in the cost of a call.
+Rules were timed singly, on a busy machine, or not at all. Which of them cost this is not known. Time `flat` on a quiet machine with each change to the call's path.

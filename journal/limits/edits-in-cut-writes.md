@@ -20,3 +20,5 @@ looks like a shorter write, such as one that puts the old bytes back.
 
 The pair says nothing of the file's other bytes. A checksum of those before each write could tell their edit, and none is taken:
 that is `edit_beside_cut_write`, a wrong answer.
+
+Since a copy of each write would tell the pair apart, it proves no limit. `edit_in_cut_write` is listed as a wrong answer too.

@@ -14,6 +14,7 @@ from tessel.net.accounts import user_name
 from tessel.net.cluster import Cluster
 from tessel.net.head_client import HeadClient
 from tessel.protocol import heads as wire
+from tessel.protocol.accounts import REVOKED
 from tessel.protocol.framing import Address
 from tessel.protocol.insight import Insight
 from tessel.protocol.job_names import Folder, title_of
@@ -160,7 +161,8 @@ def all_jobs(directory: Path | None) -> list[JobState]:
     state = survey_all(directory)
     if not state.knows_jobs:
         reasons = "; ".join(f"{head.name}: {head.problem}" for head in state.heads)
-        raise NoHead(f"no head can list the jobs ({reasons}); see `tessel status`")
+        kind = ClusterError if REVOKED in reasons else NoHead
+        raise kind(f"no head can list the jobs ({reasons}); see `tessel status`")
     return state.jobs
 
 

@@ -56,5 +56,8 @@ def start_of_job_id(tag: str) -> str:
     return os.urandom(10 - len(tag) // 2).hex() + tag
 
 
+REVOKED = "has been revoked; ask the owner for another"
+
+
 def revoked(account: Account) -> str:
-    return f"this credential of {account.user} has been revoked; ask the owner for another"
+    return f"this credential of {account.user} {REVOKED}"

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: A kill of the whole run cuts a write short, and someone else changes that write's own bytes between its start and the next check:
 #: about a second later, or more in a job with very many files. The resume undoes that change unasked, saves the file, and says that it could not tell.
 #: Shows: (?s)FAULT: exit 0, out is 10.*killed as it wrote.*an earlier content of
