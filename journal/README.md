@@ -77,7 +77,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Going back to a call](back-to-a-call.md)
 - [Knowing a call by its content](calls-by-content.md)
 - [Dry runs](dry-runs.md)
-- [What a resume does about changes between runs](edits-between-runs.md): its rules for what a resume undoes are **superseded** by [one rule for resumes](one-rule-for-resumes.md)
+- [What a resume does about changes between runs](edits-between-runs.md)
 - [The end of a job, and a job that the heads have lost](ending-a-job.md)
 - [Resuming in the same folder from another machine](files-from-elsewhere.md): its rules for what a resume undoes are **superseded** by [one rule for resumes](one-rule-for-resumes.md)
 - [Old files, originals and failures](files-publishing.md): its rules for what a resume undoes are **superseded** by [one rule for resumes](one-rule-for-resumes.md)
