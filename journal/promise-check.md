@@ -454,3 +454,14 @@ about a narrow window.
 
 0.2.0 had neither N nor O. The load found O only through M, since its own failures are all caught: **no job here ends with a
 task's failure**. The checker drafted these three fixes, so they had no independent check but the runs after them.
+
+## On the code of 0.4.0
+
+A checker who had written none of the code ran ten shards on `2aa12bc`, at a load of 90 to 190. They were stopped for time after 533 of 705 planned faults. **The check was not clean, and nothing has been mended since.**
+
+- Seed 9405, with `--local`: a finished job left three files in a folder that its tasks had removed. It resembles finding I.
+- Both `--undeclared` shards broke `no_rerun`. Seven jobs revoked done tasks with no stale read, and one had a task done twice.
+- One story's run was killed, perhaps by the stop.
+
+The resume generator ran seeds 50000 to 50999 on `d15e8e2`: 991 right, 4 wrong, 3 refused, 1 more refused in a notebook, and 1 unjudged after three minutes.
+The four had one cause, mended in `74a2f43`. No new thousand has run since.
