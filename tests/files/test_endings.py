@@ -73,6 +73,15 @@ def test_an_interrupt_at_the_end_is_too_late(moment, runner, work):
     assert runner.run(work).files["balance"][1] == b"0++++"
 
 
+@pytest.mark.parametrize(
+    ("moment", "number"),
+    [("before", signal.SIGUSR1), ("after", signal.SIGTERM), ("exit", signal.SIGHUP)],
+)
+def test_so_is_any_other_signal_to_stop(moment, number, cluster, work):
+    outcome = cluster.runner.run(work, stdin=f"{moment} {number:d}")
+    assert (outcome.status, outcome.files["balance"][1]) == (0, b"0++"), str(outcome)
+
+
 @pytest.mark.parametrize("moment", ["before", "after", "clearing", "exit", "last-handler"])
 def test_a_kill_at_the_end_leaves_a_job_that_resumes_or_refuses(moment, runner, work, tmp_path):
     env = {"TESSEL_HOME": str(tmp_path / "home")}

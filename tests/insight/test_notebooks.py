@@ -71,12 +71,12 @@ class Notebook:
 
 
 @contextlib.contextmanager
-def kernel(folder, **variables):
+def kernel(folder, log=None, **variables):
     # A kernel that sees this variable leaves descriptors 1 and 2 alone, unlike a user's.
     env = {name: value for name, value in os.environ.items() if name != "PYTEST_CURRENT_TEST"}
     env |= {"IPYTHONDIR": str(folder / "ipython"), **variables}
     manager = KernelManager(transport="ipc", connection_file=str(folder / "k.json"))
-    manager.start_kernel(cwd=str(folder), env=env)
+    manager.start_kernel(cwd=str(folder), env=env, stdout=log, stderr=log)
     client = manager.client()
     try:
         client.start_channels()
@@ -259,7 +259,8 @@ def test_what_a_kernel_with_no_call_writes_stands(tmp_path, look):
                 notebook.manager.request_shutdown()
                 wait_until(lambda: not notebook.manager.is_alive(), "the kernel to end")
         wait_until(lambda: "stopped" in tessel("jobs"), "the kernel's cluster to end")
-    assert [file.read_text() for file in files] == ["56", "9", "3!"]
+    left = "15" if look == "None" else "9"  # What the second kernel never met has returned.
+    assert [file.read_text() for file in files] == ["56", left, "3!"]
 
 
 def test_a_restarted_kernel_makes_an_edit_from_before_the_first_call_once(tmp_path):

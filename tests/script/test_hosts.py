@@ -177,3 +177,28 @@ def test_a_tracer_may_not_hide_a_test_of_identity_at_a_prompt(cluster, tmp_path)
     outcome = python(cluster, "-q").run(tmp_path, "-i", stdin=TASKS + lines)
     assert outcome.stdout == "None\n", str(outcome)
     assert "a debugger or tracer" in outcome.stderr
+
+
+def test_a_pools_worker_has_put_its_files_on_disk_when_a_call_returns(cluster, tmp_path):
+    script = """
+        import multiprocessing, os
+        import tessel
+
+        @tessel.task
+        def rate(curve: tessel.WriteDir):
+            os.mkdir(curve)
+            if curve == "failed":
+                raise ValueError
+
+        def process(name):
+            tessel.map(rate, [name]) if name == "mapped" else rate(name)
+
+        if __name__ == "__main__":
+            with multiprocessing.get_context("spawn").Pool(1) as pool:
+                for name in "called", "mapped", "failed":
+                    pool.apply_async(process, [name]).wait()
+                    print(os.path.isdir(name))
+    """
+    write_files(tmp_path, {"script.py": script})
+    outcome = python(cluster).run(tmp_path)
+    assert (outcome.status, outcome.stdout) == (0, "True\n" * 3), str(outcome)

@@ -87,6 +87,7 @@ class Files:
         self._stopped_at = 0
         self._spent: dict[str, int] = {}  # See `spent.paths_to_remake`.
         self._fault: str | None = None
+        self._stuck: set[int] = set()  # Versions that `publish_done` has said it cannot publish.
         self._checked = False
         self._listings: dict[str, bytes] = {}  # Hashes of the names in folders.
         self._idle_listings: tuple[int, dict[str, bytes]] = 0, {}
@@ -339,6 +340,28 @@ class Files:
             self._stopped_at = before or 0
             if before is None and not has_failed:
                 self._join([""])
+
+    def publish_done(self) -> None:
+        """Make done tasks' files durable. Raise once for one that cannot be, after the others."""
+        with self._lock, unwatched:
+            safe, entries = self._history.safe_until(), self._table.entries
+            before, errors = safe if safe < self._link.next_ticket else None, []
+            try:
+                self.publish_all(before)
+            except Exception as whole:
+                errors += [] if self._stuck else [whole]
+                known, self._stuck = self._stuck, set()
+                for path, entry in list(entries.items()):
+                    try:
+                        if path in entries and not path.startswith(self._scratch.root):
+                            self._publisher.publish([path], before)
+                    except Exception as error:
+                        errors += [] if entry.version in known else [error]
+                        self._stuck.add(entry.version)
+                errors += [] if self._stuck else [whole]
+            self._disk.flush()
+        if errors:
+            raise errors[0]
 
     def flush(self, *, has_raised: bool) -> None:
         """End the publishing: catch up with a failure, if any, and make the files durable.

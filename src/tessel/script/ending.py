@@ -15,6 +15,10 @@ from types import FrameType
 
 from tessel.client.link import JobStopped
 
+_STOPPING = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
+#: Those too that a terminal, a limit or a timer sends, and that end a process by default.
+_ENDING = *_STOPPING, signal.SIGQUIT, signal.SIGXCPU, signal.SIGALRM, signal.SIGPWR
+
 
 def is_success(error: BaseException | None) -> bool:
     """Whether a process that this ends has status 0."""
@@ -37,8 +41,7 @@ def is_own_error(error: BaseException | None) -> bool:
     """Whether the script itself has failed, and was not stopped, as by a signal that it handles."""
     if error is None or is_success(error) or is_cut_short(error):
         return False
-    stopping = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
-    handlers = [getattr(signal.getsignal(number), "__code__", None) for number in stopping]
+    handlers = [getattr(signal.getsignal(number), "__code__", None) for number in _STOPPING]
     frames = [*traceback.walk_tb(error.__traceback__), *traceback.walk_stack(sys._getframe(1))]
     return not any(frame.f_code in handlers and _was_signalled(frame) for frame, _ in frames)
 
@@ -51,14 +54,16 @@ def _was_signalled(handler: FrameType) -> bool:
 
 @contextmanager
 def committing() -> Iterator[None]:
-    """Ignore Ctrl-C from here on. Inside, a second one counts, since the heads may be away."""
+    """Ignore signals to stop from here on. Inside, a repeat counts: the heads may be away."""
     if threading.current_thread() is not threading.main_thread():
         yield
         return
 
     def warn(number: int, frame: FrameType | None) -> None:
-        signal.signal(signal.SIGINT, signal.default_int_handler)
+        signal.signal(number, signal.default_int_handler)
 
-    signal.signal(signal.SIGINT, warn)
+    for number in _ENDING:
+        signal.signal(number, warn)
     yield
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    for number in _ENDING:
+        signal.signal(number, signal.SIG_IGN)

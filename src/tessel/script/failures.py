@@ -130,6 +130,10 @@ class Failures:
             else:
                 self._catchable[thread] = outer
 
+    def forgive(self) -> None:
+        """A notebook's cell has shown what was raised, so none of it ends the job."""
+        self._fatal.clear()
+
     def is_seen(self, ticket: int) -> bool:
         return ticket in self._errors
 

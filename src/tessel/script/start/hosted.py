@@ -8,6 +8,7 @@ import os
 import sys
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from tessel.client.options import RunOptions
@@ -48,7 +49,10 @@ def start_hosted() -> engine.Engine:
         from tessel.script.start.notebook import Cells
 
         Cells(shell, session)
+    else:
+        session.publishes_each_call = True
     finish_at_exit(session, _watch_exits() if options.is_resumable else lambda: None)
+    _watch_shutdown()
     return session
 
 
@@ -83,6 +87,24 @@ def begin_hosted() -> None:
                 begun.end_without_job()
             except JobStopped as stop:
                 print(f"tessel: {stop}", file=sys.stderr)
+
+    _watch_shutdown()
+
+
+def _watch_shutdown() -> None:
+    """Jupyter kills a kernel seconds after it has asked it to stop, so that is noted first."""
+    from tessel.paths import transaction
+
+    def note(*_: object) -> None:
+        if os.getpid() == process and transaction.current:
+            with suppress(OSError):  # The commit then says what is wrong.
+                transaction.current.make_final()
+
+    process = os.getpid()
+    if shell := ipython():
+        atexit.register(note)
+        if shell.has_trait("exit_now"):  # It is set even while a cell or a thread still runs.
+            shell.observe(note, "exit_now")
 
 
 def _options() -> RunOptions:

@@ -1,0 +1,100 @@
+"""A finished cell's files are on disk, and no later kernel takes them away."""
+
+import pytest
+
+from tests.insight.test_notebooks import SETUP, kernel
+from tests.support.commands import tessel, wait_until
+
+NAMED = {"JPY_SESSION_NAME": "study.ipynb"}
+TASKS = """
+    @task
+    def write(out: WriteFile, text):
+        pathlib.Path(out).write_text(text)
+
+    @task
+    def read(source: tessel.ReadFile):
+        return pathlib.Path(source).read_text()
+"""
+ROW = "with open('table', 'a') as file: file.write('{} ')"
+
+
+def shut_down(notebook):
+    notebook.manager.request_shutdown()
+    wait_until(lambda: not notebook.manager.is_alive(), "the kernel to end")
+
+
+def await_cluster_end():
+    wait_until(lambda: "running" not in tessel("jobs"), "the kernel's cluster to end")
+
+
+def test_a_cell_leaves_its_files_to_the_user(tmp_path):
+    with kernel(tmp_path) as notebook:
+        notebook.run(SETUP + TASKS)
+        notebook.run("for n in range(300): write(f'out{n}', 'made')")
+        assert len(list(tmp_path.glob("out*"))) == 300
+        (tmp_path / "out0").unlink()
+        (tmp_path / "out1").write_text("edited")
+        cell = notebook.run("print(os.path.exists('out0'), read('out1'))")
+    assert cell.stdout == "False edited\n"
+
+
+def test_a_file_that_cannot_be_published_holds_up_no_other(tmp_path):
+    with kernel(tmp_path) as notebook:
+        notebook.run(SETUP + TASKS)
+        request = notebook.start("""
+            held('started', 'go'), write('a', '1'), write('b', '2')
+            pathlib.Path(tessel.untracked('called')).touch()
+        """)
+        wait_until((tmp_path / "called").exists, "the calls")
+        (tmp_path / "a").write_text("a person's")
+        (tmp_path / "go").touch()
+        assert notebook.finish(request).error == "RuntimeError"
+        notebook.run("write('c', '3');")
+        assert [(tmp_path / name).read_text() for name in "abc"] == ["a person's", "2", "3"]
+
+
+def test_a_mended_cell_does_not_keep_the_job_from_finishing(tmp_path):
+    with kernel(tmp_path, **NAMED) as notebook:
+        notebook.run(SETUP)
+        wrong = "@task\ndef step(state): state.append(1)\nstep([]);"
+        assert notebook.finish(notebook.start(wrong)).error == "TaskMisuse"
+        notebook.run(ROW.format("Monday"))
+        shut_down(notebook)
+    assert "No unfinished jobs" in tessel("jobs")
+
+
+@pytest.mark.parametrize("call", ["square(2)", "pass"])
+def test_a_kernel_that_is_killed_as_it_shuts_down_keeps_its_files(tmp_path, call):
+    with kernel(tmp_path, **NAMED) as notebook:
+        notebook.run(SETUP)
+        notebook.run(f"{call}\n{ROW.format('Monday')}")
+        notebook.run("""
+            import atexit
+            atexit.register(time.sleep, 1000)
+            atexit.register(pathlib.Path(tessel.untracked("ending")).touch)
+        """)
+        notebook.manager.request_shutdown()
+        wait_until((tmp_path / "ending").exists, "the shutdown")
+    await_cluster_end()
+    with kernel(tmp_path, **NAMED) as notebook:
+        notebook.run(SETUP)
+        notebook.run(f"square(2)\n{ROW.format('Tuesday')}")
+        shut_down(notebook)
+    assert (tmp_path / "table").read_text() == "Monday Tuesday "
+
+
+@pytest.mark.parametrize("cell", ["write('figure', 'x');", "open('figure', 'w').close()"])
+def test_what_the_next_kernel_does_not_make_again_returns(tmp_path, cell):
+    with open(tmp_path / "server.log", "w") as log:
+        with kernel(tmp_path, log, **NAMED) as notebook:
+            notebook.run(SETUP + TASKS)
+            notebook.run("write('result', '1'); os.system('echo compiled')")
+            wait_until(lambda: "compiled" in (tmp_path / "server.log").read_text(), "the echo")
+        await_cluster_end()
+        with kernel(tmp_path, log, **NAMED) as notebook:
+            notice = notebook.run(SETUP + TASKS).stderr
+            assert "result" in notice and "TESSEL_RESUME" in notice
+            notebook.run(cell)
+            shut_down(notebook)
+    assert (tmp_path / "result").read_text() == "1"
+    assert (tmp_path / "figure").exists()
