@@ -224,3 +224,20 @@ def test_root_keeps_no_data_in_a_folder_that_an_account_has_made_for_it(folder, 
         succeeded(ann.start_program("mkdir", data))
         assert f"{data} belongs to account 61001" in root.refusal("up")
         assert not os.listdir(data)
+
+
+def test_an_account_that_fills_the_stores_leaves_room_for_the_others(root, ann):
+    source = """
+        import os, tessel
+
+        held = []
+        for _ in range(%d):
+            held.append(tessel.task(os.urandom)(1_000_000))
+            tessel.sync(tessel.task(len)(held[-1]))
+        print(sum(map(len, tessel.sync(held))))
+    """
+    with root.running("--nodes=2", "--slots=1", "--store-size=60MB"):
+        root.admit(ann)
+        with ann.start_script(source % 200) as run:
+            run.wait_for(lambda: "--store-size" in run.stderr, "the stores to refuse it")
+        assert root.run_script(source % 8) == "8000000\n"

@@ -123,3 +123,23 @@ def test_a_job_that_old_disks_lack_does_not_silently_start_again(etcd, tmp_path)
         outcome = cluster.runner.run(work)
         assert outcome.status and "lost the records" in outcome.stderr, str(outcome)
         assert cluster.runner.run(work, options=["--fresh"]).status == 0
+
+
+@pytest.mark.parametrize("nodes", ["up", "late"])
+def test_a_job_that_the_only_head_has_lost_does_not_silently_start_again(tmp_path, nodes):
+    write_files(work := tmp_path / "work", {SCRIPT: COUNTER, "state": b""})
+    with running_cluster(tmp_path / "c", 2, 1) as cluster:
+        assert "stop here" in cluster.runner.run(work).stderr
+        cluster.down()
+        shutil.rmtree(cluster.folder / "data/head0")
+        (work / "go").touch()
+        with Command([TESSEL, "head", "--cluster", cluster.folder]):
+            wait_until(lambda: members(cluster)["head0"]["ready"], "the head")
+            if nodes == "up":
+                cluster.up()
+            with cluster.runner.start(work) as script:
+                if nodes == "late":
+                    script.wait_for(lambda: "waiting for" in script.stderr, "a notice")
+                    cluster.up()
+                assert script.wait() and "lost the records" in script.stderr, str(script)
+            assert cluster.runner.run(work, options=["--fresh"]).status == 0

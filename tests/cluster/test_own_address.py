@@ -20,6 +20,8 @@ def test_its_master_listens_where_other_machines_can_reach_it(tmp_path):
     (tmp_path / "script.py").write_text(SCRIPT)
     with (
         Command([TESSEL, "head", *where]),
+        Command([TESSEL, "node", *where, "--name", "a"]),
+        Command([TESSEL, "node", *where, "--name", "b"]),
         Command([TESSEL, "run", *where, "script.py"], folder=tmp_path),
     ):
 

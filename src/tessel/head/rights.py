@@ -24,6 +24,8 @@ def allowed_question(admission: Admission, question: wire.Question) -> wire.Ques
             raise wire.Fenced(revoked(account))
         case wire.OpenJob() if len(encode(question)) > _MOST_JOB_BYTES:
             raise wire.Fenced("the job's name is too long")
+        case wire.OpenJob() if account.ids and not account.user.isdecimal():
+            return replace(question, user=account.user, account=account.tag, login=account.user)
         case wire.FindJob() | wire.ListJobs() | wire.OpenJob():
             return replace(question, user=account.user, account=account.tag)
         case wire.Append(job) | wire.CheckEpoch(job) | wire.FinishJob(job) if account.owns(job.id):

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from tessel.net.connection import Connection
@@ -34,7 +34,8 @@ class _Node:
 
 
 class Roster:
-    def __init__(self) -> None:
+    def __init__(self, planned: Iterable[str] = ()) -> None:
+        """`planned` names the nodes that `tessel up` starts."""
         self.changes = 0  #: Rises whenever the members change, and when nodes run low on room.
         self.on_change: Callable[[], None] = lambda: None
         #: Rises when a node leaves, and twice at the start for any that left while we were down.
@@ -47,7 +48,8 @@ class Roster:
         self._unannounced: set[str] = set()
         self._announcing = self.settled = False
         self._probes = 0
-        self._paired_at = self._cramped_at = -math.inf
+        self._cramped_at = -math.inf
+        self._unheard, self._gathered = set(planned), asyncio.Event()
         self._newly_cramped = False
         self._probe_answered = asyncio.Event()
         self._loop = asyncio.get_running_loop()
@@ -64,7 +66,7 @@ class Roster:
             log.info("%s joined from %s", name, presence.member.machine)
             self._live[name] = _Node(presence, connection)
             if len(self._live) == 2:
-                self._paired_at = self._loop.time()
+                self._loop.call_later(SETTLING_SECONDS, self._gathered.set)
         elif node.presence.started == presence.started:
             del self._names[node.connection]
             node.presence, node.connection, node.admissions = presence, connection, []
@@ -79,7 +81,13 @@ class Roster:
         if connection in self._names:
             node = self._live[self._names[connection]]
             self._newly_cramped |= report.status.room < 0 <= node.status.room
+            if report.status.losses > node.status.losses:  # As if it had left, and joined again.
+                self.departures += 1
+                self.changes += 1
             node.status = report.status
+            if self._unheard == {self._names[connection]}:
+                self._gathered.set()
+            self._unheard.discard(self._names[connection])
             if self._newly_cramped and self._loop.time() - self._cramped_at > _CRAMPED_SECONDS:
                 self._newly_cramped, self._cramped_at = False, self._loop.time()
                 self.changes += 1
@@ -116,10 +124,15 @@ class Roster:
     def live_count(self) -> int:
         return len(self._live)
 
-    @property
-    def has_gathered(self) -> bool:
-        """Whether enough nodes for a job are up, and any that started with them have had time."""
-        return len(self._live) >= 2 and self._loop.time() - self._paired_at > SETTLING_SECONDS
+    async def has_gathered(self) -> bool:
+        """Wait a moment for the nodes to have said what they hold, since this head started.
+
+        That is all the planned ones, or else enough for a job and any that started with those.
+        """
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_PROBE_SECONDS):
+                await self._gathered.wait()
+        return self._gathered.is_set()
 
     def working_cores(self) -> dict[str, int]:
         members = (node.presence.member for node in self._live.values())
@@ -128,6 +141,10 @@ class Roster:
     def stored_jobs(self) -> set[str]:
         """Return the jobs that have data on any live node."""
         return set().union(*(node.status.jobs for node in self._live.values()))
+
+    def jobs_heard_of(self) -> set[str]:
+        """Return those too that a node had when it left."""
+        return set().union(*(view.status.jobs for view in self.views()))
 
     def announce_end(self, ended: set[str]) -> None:
         """Tell the nodes that hold data of these jobs that it can go."""

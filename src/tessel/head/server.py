@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING
 
 from tessel.head import rights
 from tessel.head.admissions import Admissions
+from tessel.head.begun import check_not_begun
 from tessel.head.caretakers import Caretakers
 from tessel.head.grants import Grants
 from tessel.head.kept import surplus
@@ -47,7 +48,7 @@ class Head:
         self.admissions = Admissions(cluster, self.accept)
         self._owner = cluster.settings().owner
         self._format_checked = False
-        self._roster = Roster()
+        self._roster = Roster(node.name for node in cluster.settings().nodes)
         self._grants = Grants(self._roster)
         self._counted = 0  # Of the roster's departures.
         self._caretakers = Caretakers(cluster)
@@ -151,7 +152,9 @@ class Head:
                 return wire.Listed([j for j in jobs if (j.user, j.account) == (user, account)])
             case wire.OpenJob(name, user):
                 self._check_is_owner(question)
-                await self._check_not_forgotten(question)
+                await check_not_begun(
+                    question, await self._records(), self._roster, self.admissions
+                )
                 if opened := await (await self._records()).open(question):
                     log.info("job %s: %r began run %d of %r", opened.id, user, opened.epoch, name)
                     return wire.Opened(opened)
@@ -204,32 +207,6 @@ class Head:
             f"this cluster's key is for its owner, account {self._owner}, and your tasks would not"
             f" run as you. Ask for a credential of your own: `tessel admit {request.user}`"
         )
-
-    async def _check_not_forgotten(self, request: wire.OpenJob) -> None:
-        """A recovery or old disks may have lost a whole job. Its done tasks must not run again."""
-        records = await self._records()
-        if self._keeper is None:
-            return
-        roster, will_run = self._roster, request.runner is not None
-        if self._keeper.standing.generation and not (
-            roster.has_gathered if will_run else roster.settled
-        ):
-            raise StoreUnavailable(
-                "the heads have been recovered, and the nodes have yet to say which jobs they hold;"
-                f" {roster.live_count} are up"
-            )
-        own = (
-            job for job in roster.stored_jobs() if self.admissions.tag_of(job) == request.account
-        )
-        for job_id in await records.forgotten(request, own):
-            if not request.fresh:
-                raise wire.Fenced(
-                    "the heads have lost the records of this job, and the nodes still hold its"
-                    " results. Going on would run done tasks again. Restore the heads' latest"
-                    f" records, or run `tessel discard --any-user {job_id[:8]}` and then the same"
-                    " command."
-                )
-            await records.cancel(job_id, 0, discard=True)
 
     async def _count_departures(self) -> None:
         """See that no entry written before the last node left can still land, through any head."""

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from tessel.net import head_roles as roles
+from tessel.net.accounts import user_name
 from tessel.net.background import spawn
 from tessel.net.cluster import Cluster
 from tessel.net.head_link import HeadLink
@@ -70,7 +71,9 @@ class HeadClient:
                 or name == await self._choose(wanted, user, lambda text: None)
             ):
                 token, run = os.urandom(16), (wanted.folder, wanted.title, Runner.ourselves())
-                request = wire.OpenJob(name, user, fresh, token, seen, *run, os.geteuid())
+                request = wire.OpenJob(
+                    name, user, fresh, token, seen, *run, os.geteuid(), login=user_name()
+                )
                 if job := await self._try_open(request):
                     return name, job
 

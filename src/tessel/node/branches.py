@@ -46,7 +46,7 @@ class _Process:
         self.last_words = ""
         self.idle_ticks = self.silent_ticks = 0
         self.lent = LentCores(cores, admission.account.user, self.send)
-        self._account = admission.account
+        self._account, self._has_local = admission.account, assignment.local is not None
         self._line: Connection | None = None
         line, their_line = socket.socketpair()
         self._door, their_door = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -61,6 +61,10 @@ class _Process:
     @property
     def has_ended(self) -> bool:
         return self.child.poll() is not None
+
+    @property
+    def may_have_local_copies(self) -> bool:
+        return self._has_local and self.report is not None and self.idle_ticks <= _IDLE_TICKS
 
     def give(self, connection: socket.socket) -> None:
         self.idle_ticks = 0
@@ -131,8 +135,8 @@ class Branches:
         self._cluster, self._member = cluster, member
         self._directory, self._cores = directory, cores
         self._all: dict[str, _Branch] = {}  # By the account's tag.
-        self._unopened = directory.stored_accounts()  # They may hold data that nobody has named.
-        self._ticks = 0
+        self._unopened = directory.stored_accounts()  # Until their branches say what they hold.
+        self._ticks = self._losses = 0
 
     def on_admissions(self, admissions: list[Admission]) -> None:
         """One head may be behind another."""
@@ -168,6 +172,8 @@ class Branches:
 
     def add_to(self, status: NodeStatus) -> NodeStatus:
         status.stored_bytes += len(self._unopened)  # So that a drain does not take us for empty.
+        status.jobs |= {job: 0 for jobs in self._unopened.values() for job in jobs[:_MOST_JOBS]}
+        status.losses = self._losses
         for branch in self._all.values():
             status.stored_bytes += branch.report.stored_bytes
             status.sent_bytes += branch.report.sent_bytes
@@ -198,9 +204,10 @@ class Branches:
         others = directory.taken_bytes + directory.others_bytes - branch.report.disk_bytes
         if process.report:
             branch.report = process.report
-            self._unopened.discard(branch.admission.account.tag)
+            self._unopened.pop(branch.admission.account.tag, None)
         if process.has_ended:
             process.close()
+            self._losses += process.may_have_local_copies
             has_failed = not process.report and process.child.returncode > 0
             self._rest(branch, process.last_words if has_failed else "")
             return

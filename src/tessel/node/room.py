@@ -12,6 +12,7 @@ from dataclasses import dataclass
 _RESERVE_PARTS = 4  # One of this many parts of the store.
 _MAX_RESERVE_BYTES = 4 * 2**30
 _LAST_PARTS, _OWN_PARTS = 4, 8  # Of the reserve.
+_OTHERS_PARTS = 4
 _PLENTY = 2**62
 
 
@@ -46,6 +47,13 @@ class Room:
         if last and free < last:
             raise OSError(errno.ENOSPC, "the last of the disk is kept for smaller jobs")
         self.common, self.free, self.allowed = self.common - size, free, allowed
+
+    def leave_to_others(self, own_bytes: int) -> None:
+        """Keep an account from a part of the room that the others have left outside the reserve."""
+        left = max(0, self.common + own_bytes) // _OTHERS_PARTS
+        self.common -= left
+        self.free -= left
+        self.allowed -= left
 
     def _is_large(self, stored_bytes: int) -> bool:
         return 2 * stored_bytes >= self.most_stored

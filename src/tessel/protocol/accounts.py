@@ -26,8 +26,7 @@ class Account(msgspec.Struct, frozen=True):
         return hashlib.sha256(text).hexdigest()[:_TAG_CHARACTERS]
 
     def owns(self, job_id: str) -> bool:
-        match = _JOB_ID.fullmatch(job_id)
-        return match is not None and match[1] == self.tag
+        return has_tag(job_id, self.tag)
 
 
 class Admission(msgspec.Struct, frozen=True):
@@ -49,6 +48,11 @@ class Admission(msgspec.Struct, frozen=True):
 
 def tag_on(card: bytes) -> str:
     return card[1 : 1 + _TAG_CHARACTERS].decode(errors="replace")
+
+
+def has_tag(job_id: str, tag: str) -> bool:
+    match = _JOB_ID.fullmatch(job_id)
+    return match is not None and match[1] == tag
 
 
 def start_of_job_id(tag: str) -> str:

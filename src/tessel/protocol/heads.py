@@ -69,6 +69,7 @@ class NodeStatus(Record):
     #: The jobs of which it has attempts that have outlived a master.
     orphaned: list[str] = msgspec.field(default_factory=list)
     problem: str = ""  #: Why it cannot tell what an account's folder holds.
+    losses: int = 0  #: How often a branch has ended, and taken its local copies with it.
 
 
 class JobStatus(Record):
@@ -143,6 +144,7 @@ class OpenJob(Message):
     runner: Runner | None = None
     uid: int = 0  #: The asker's, by its own word.
     account: str = ""
+    login: str = ""  #: The asker's, by its own word. Its jobs went by that while it had the key.
 
 
 class ReadLedger(Message):

@@ -136,6 +136,10 @@ class Jobs:
         """Return the latest claim on a name, for `open`."""
         return (await self._store.get(_name_key(name, user, account)))[0]
 
+    async def has_job(self, claim: bytes | None) -> bool:
+        """Return whether the job of a claim is still there to be taken over."""
+        return claim is not None and not await self.has_ended(decode(claim, type=_Claim).job_id)
+
     async def open(self, request: OpenJob) -> JobRecord | None:
         """Take a job over or make one. Return None if the name has had a claim since `seen`."""
         while True:
