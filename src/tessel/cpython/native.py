@@ -29,6 +29,7 @@ _words = memoryview((ctypes.c_char * (1 << 57)).from_address(0)).cast("B").cast(
 _SLOT_GETBUFFER, _SLOT_TRAVERSE = 1, 71
 _FLAG_GC = 1 << 14
 _FLAGS_SEQUENCE_MAPPING = (1 << 5) | (1 << 6)
+_WEAK_LIST_OFFSET = 26  # Which word of a type that is.
 #: No live object has this many references.
 _MANY = 1 << 29
 
@@ -95,6 +96,8 @@ def make_stand_in(real: type, name: str, before_buffer: Callable[[object], None]
     flags = real.__flags__ & (_FLAG_GC | _FLAGS_SEQUENCE_MAPPING)
     spec = _Spec(f"tessel.{name}".encode(), 0, 0, flags, (_Slot * (len(slots) + 1))(*slots))
     stand_in: type = _from_spec(spec)
+    # A weak reference that goes must find its object's list, to take itself out.
+    _words[(id(stand_in) >> 3) + _WEAK_LIST_OFFSET] = _words[(id(real) >> 3) + _WEAK_LIST_OFFSET]
     real_types[stand_in] = real
     _forever.append((callback, spec))
     # Instances that borrow the type hold no reference to it, though the collector thinks they do.
@@ -131,6 +134,7 @@ def self_test() -> None:
         and not sysconfig.get_config_var("Py_GIL_DISABLED")
         and ctypes.sizeof(_ADDRESS) == _WORD
         and _words[id(probe) >> 3] & 0xFFFFFFFF == 1
+        and _words[(id(set) >> 3) + _WEAK_LIST_OFFSET] == set.__weakrefoffset__
         and _can_skip_finalizers()
     ):
         raise RuntimeError(

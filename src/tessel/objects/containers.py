@@ -25,9 +25,11 @@ from tessel.values.nodes import ATOMS
 _NUMBERS = ATOMS - {str, bytes}
 _DICT_VIEWS: tuple[type, ...] = (type({}.keys()), type({}.values()), type({}.items()))
 _FEW_OBJECTS = 100
-LEAF, _LIST, _DICT, _TUPLE, INSTANCE, _VIEW, _SET, PATH = range(8)
+LEAF, _LIST, _DICT, _TUPLE, INSTANCE, _VIEW, _SET, PATH, _METHOD = range(9)
 _SHAPES: list[tuple[Any, int]] = [(list, _LIST), (collections.deque, _LIST), (dict, _DICT)]
 _SHAPES += [(tuple, _TUPLE), (_DICT_VIEWS, _VIEW), (set, _SET), (frozenset, _SET)]
+# A compiled method, as `scores.get`, gives a library whatever its object holds.
+_SHAPES += [((types.BuiltinMethodType, types.MethodWrapperType), _METHOD)]
 _HEAP_TYPE = 1 << 9
 _members = vars(type)["__dict__"].__get__
 
@@ -169,7 +171,7 @@ class Search:
             return item
         olds = list(_contents(item, kind))
         news = list(map(self._replacement, olds))
-        if kind == _VIEW or all(map(operator.is_, olds, news)):
+        if kind in (_VIEW, _METHOD) or all(map(operator.is_, olds, news)):
             return item
         if kind == _TUPLE:
             return tuple.__new__(type(item), news)
@@ -201,6 +203,8 @@ def _contents(item: Any, kind: int) -> Iterable[Any]:
         return [*dict.keys(item), *dict.values(item)]
     if kind == _VIEW:
         return gc.get_referents(item)
+    if kind == _METHOD:
+        return (item.__self__,)
     if kind == INSTANCE:
         return _fields(item).values()
     base = next(base for base, _ in _SHAPES if issubclass(type(item), base))

@@ -6,6 +6,7 @@ wherever it had any gap. Only the items travel; gaps are put back on arrival. Ar
 memory instead keep their exact strides over one common block.
 """
 
+import contextlib
 import functools
 import itertools
 from collections.abc import Iterable, Sequence
@@ -119,6 +120,19 @@ def bases(objects: Iterable[Any]) -> list[np.ndarray]:
         while issubclass(type(item), np.ndarray) and isinstance(item := item.base, np.ndarray):
             found.append(item)
     return found
+
+
+def unlock(array: np.ndarray) -> bool:
+    """Make it writeable, as a task may have. If NumPy forbids that, no task has written it."""
+    with contextlib.suppress(ValueError):
+        array.flags.writeable = True
+    return array.flags.writeable
+
+
+def have_same_items(old: np.ndarray, new: np.ndarray) -> bool:
+    plain = [np.ndarray.view(array, np.ndarray) for array in (old, new)]
+    same_kind = (old.shape, old.dtype) == (new.shape, new.dtype)
+    return same_kind and content_hash(plain[0]) == content_hash(plain[1])
 
 
 def content_hash(array: np.ndarray) -> int:

@@ -71,7 +71,7 @@ class _Comparison:
         if cls is set or cls is frozenset:
             return None if self._items(in_order(old), in_order(new)) is None else ""
         if isinstance(old, np.ndarray) and not old.dtype.hasobject:
-            if not _same_items(old, new):
+            if not arrays.have_same_items(old, new):
                 return ""
             return self._attributes(old, new) or self._newly_set(old, new)
         if cls is FunctionType:
@@ -241,12 +241,6 @@ def is_cache(cls: type, name: str, before: Any) -> bool:
     return name.startswith("_") and (before is None or "cache" in name or name == "_sharedmask")
 
 
-def _same_items(old: np.ndarray, new: np.ndarray) -> bool:
-    plain = [np.ndarray.view(array, np.ndarray) for array in (old, new)]
-    same_kind = (old.shape, old.dtype) == (new.shape, new.dtype)
-    return same_kind and arrays.content_hash(plain[0]) == arrays.content_hash(plain[1])
-
-
 def _library_finds_equal(old: Any, new: Any) -> bool:
     """Ask libraries that rearrange an object's insides when it is read."""
     home = type(old).__module__
@@ -261,7 +255,7 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
         return same_labels and bool(old.equals(new))
     if home.startswith("pandas") and hasattr(old, "asi8"):  # Dates, which keep their fields.
         same_labels = difference(_date_labels(old), _date_labels(new)) is None
-        return same_labels and _same_items(old.asi8, new.asi8)
+        return same_labels and arrays.have_same_items(old.asi8, new.asi8)
     if home.startswith("cftime") and hasattr(old, "calendar"):  # So do these.
         return repr(old) == repr(new)
     if home.startswith("xarray") and hasattr(old, "identical"):

@@ -393,8 +393,11 @@ def _fill_object_array(value: np.ndarray, state: tuple[list[Any], dict[str, Any]
     items, plain = state[0], np.ndarray.view(value, np.ndarray)
     # `np.array` would look inside items that are sequences.
     flat = np.fromiter(items, object) if plain.dtype == object else np.array(items, plain.dtype)
-    if plain.flags.writeable:  # The script's own may not be, and then keeps its items.
+    if plain.flags.writeable:
         plain[...] = flat.reshape(plain.shape)
+    elif arrays.unlock(value):
+        np.ndarray.view(value, np.ndarray)[...] = flat.reshape(plain.shape)
+        value.flags.writeable = False
     set_attributes(value, state[1])
 
 

@@ -55,7 +55,7 @@ class Arguments(Decoder):
         *("_before", "_call", "_counts", "_first", "_groups", "_held", "_inputs", "_kept"),
         *("_own", "_paths", "_program", "_snapshot", "_versions", "_written", "_writing"),
         *("args", "bound", "function", "has_live", "kwargs", "mapped", "writes"),
-        *("_carried", "_read_tables", "_spill", "_taken", "defaults"),
+        *("_carried", "_read_tables", "_spill", "_taken", "_traced", "defaults"),
     )
 
     def __init__(self, call: Call, program: Program, versions: Versions, paths: Any) -> None:
@@ -65,6 +65,7 @@ class Arguments(Decoder):
         self._groups: dict[int, list[Any]] = {}
         self._taken: dict[int, list[Any] | None] = {}  # Inputs that end here: objects by position.
         self._kept: dict[Any, Any] = {}  # Inputs that later tasks can use too, by key.
+        self._traced: list[Any] = []  # Keys of those in which the task has left traces.
         self._read_tables: list[tuple[int, dict[int, Any]]] = []  # Each with its input's position.
         self.mapped: list[Mapped] = []
         self.defaults: list[Any] = []  #: See `worker.defaults`.
@@ -161,9 +162,9 @@ class Arguments(Decoder):
                 self._compare_own()
         elif self._snapshot is not None and not self._snapshot.holds():
             self._compare_own()
-        for key, kept in list(self._kept.items()) if self._kept else ():
+        for kept in list(self._kept.values()) if self._kept else ():
             if type(kept) is Loaded and not kept.snapshot.holds():
-                del self._kept[key]
+                self._traced.append(kept.key)
                 self._compare_input(kept)
 
     def may_have_kept(self) -> bool:
@@ -175,6 +176,8 @@ class Arguments(Decoder):
     def release(self, *, reusable: bool) -> None:
         """End the call, once its outputs are stored and its result is dropped."""
         if self._kept and reusable and not self.may_have_kept():
+            for key in self._traced:
+                self._kept.pop(key, None)
             for key, kept in self._kept.items():
                 self._versions.keep(key, kept)
         if self.bound:
@@ -217,9 +220,10 @@ class Arguments(Decoder):
     def read_objects(self) -> Iterator[tuple[int, Iterable[tuple[int, Any]]]]:
         """Yield where, as a review puts it, and the tags and objects that were decoded to read."""
         yield 0, enumerate(self.objects[self._own :], self._own)
+        positions = {id(group): at for at, group in reversed(self._groups.items())}
         for kept in self._kept.values():
             if type(kept) is Loaded:
-                position = next(at for at, group in self._groups.items() if group is kept.group)
+                position = positions[id(kept.group)]
                 is_bare = codec.is_bare(kept.group)
                 objects = [(codec.WHOLE, kept.group[0])] if is_bare else enumerate(kept.numbered)
                 yield ~(self._first + position), objects

@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from tessel.ambient.installed import packages, places
-from tessel.ambient.installed.inventory import HARMLESS, Change, is_same
+from tessel.ambient.installed.inventory import HARMLESS, STEPPED, Change, is_same
 from tessel.ambient.tables import ABSENT
 from tessel.values import hooks
 from tessel.values.modules import find_import
@@ -54,6 +54,7 @@ def is_setting(change: Change, functions: Functions) -> bool:
     if _is_public_frame(change):
         return True
     if type(change.owner) in places.SEQUENCES:
+        old = () if old is STEPPED else old
         had = set(map(id, old))
         new = [each for each in new if id(each) not in had]
         old = ABSENT if len(change.new) > sum(each is not None for each in old) else old

@@ -239,7 +239,7 @@ static int may_be_pointer(PyObject *item) {
             return 1;
         }
     }
-    return PyCFunction_Check(item);
+    return PyCFunction_Check(item) || (PyMethod_Check(item) && !PyFunction_Check(PyMethod_GET_FUNCTION(item)));
 }
 
 static int add_target(PyObject *target, void *unused) {

@@ -6,6 +6,7 @@ an array's address; see `objects.renaming.addresses`. All are looked for as an o
 """
 
 import contextlib
+import gc
 import sys
 from collections.abc import Container, Mapping
 from typing import Any
@@ -62,8 +63,18 @@ def _has_pointers(members: list[object], arrays: list[Any]) -> bool:
     views = [view for owner in owners.values() for view in census().peek_views(owner)]
     if pointers.point_into([*members, *views, *filter(is_array, owners.values())]):
         return True
+    if "numpy.random" in sys.modules and _feed_other_generators(members):
+        return True
     found = _births.living_apart() if arrays else ()
     return any(id(owner_of(base)) in owners for pointer in found for base in _bases(pointer))
+
+
+def _feed_other_generators(members: list[object]) -> bool:
+    """A generator has the address of its bit generator's state."""
+    bits = [each for each in members if issubclass(native.real_type(each), np.random.BitGenerator)]
+    own = set(map(id, members))
+    holders = (each for each in gc.get_referrers(*bits) if id(each) not in own) if bits else ()
+    return any(issubclass(type(e), np.random.Generator | np.random.RandomState) for e in holders)
 
 
 def _bases(pointer: Any) -> list[Any]:

@@ -42,6 +42,13 @@ def layout_of(array: Any) -> Layout:
     return tuple.__new__(Layout, native.array_layout(array))
 
 
+def _has_holes(dtype: np.dtype[Any]) -> bool:
+    """A view of some of a record's fields spans the others, and does not hold them."""
+    fields = [dtype[name] for name in dtype.names or ()]
+    is_short = sum(field.itemsize for field in fields) != dtype.itemsize
+    return bool(fields) and (is_short or any(_has_holes(field.base) for field in fields))
+
+
 class _Pointer:
     def __init__(self, interface: dict[str, object], base: object) -> None:
         self.__array_interface__, self.base = interface, base
@@ -103,10 +110,11 @@ class Region:
             self._window = self.view_of(None)
         return self._window
 
-    def view_of(self, owner: object) -> Array:
+    def view_of(self, owner: object, *, is_unlocked: bool = False) -> Array:
         """Return a new array over the same memory, which keeps the owner of that alive."""
         start, shape, strides, dtype = self.layout
-        interface = {"version": 3, "data": (start, not self.writeable), "shape": shape}
+        is_locked = not (self.writeable or is_unlocked)
+        interface = {"version": 3, "data": (start, is_locked), "shape": shape}
         interface.update(
             strides=strides, typestr="|O" if dtype.kind == "O" else f"|V{dtype.itemsize}"
         )
@@ -125,7 +133,7 @@ class Region:
 
     @property
     def is_packed(self) -> bool:
-        return self.window.flags.forc
+        return self.window.flags.forc and not _has_holes(self.layout.dtype)
 
     def overlaps(self, other: "Region") -> bool:
         if self.owner != other.owner or self.low >= other.high or other.low >= self.high:
@@ -239,4 +247,5 @@ def is_covered(wanted: Region, regions: list[Region]) -> bool:
     if any(region.contains(wanted) for region in regions):
         return True
     tiles = [region for region in regions if region.cell.is_plain and not region.cell.covered]
+    tiles = [tile for tile in tiles if not _has_holes(tile.layout.dtype)]
     return sum(tile.nbytes for tile in tiles if wanted.contains(tile)) == wanted.nbytes

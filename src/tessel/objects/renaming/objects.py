@@ -24,6 +24,7 @@ from tessel.objects.renaming.cell import Cell, Held
 from tessel.objects.renaming.census import Census, census, owner_of
 from tessel.objects.renaming.memory import Block, Region, is_array
 from tessel.objects.renaming.trap import Traps, disarm
+from tessel.values.arrays import have_same_items
 from tessel.values.codec import Buffer, decode, is_bare
 
 if TYPE_CHECKING:
@@ -311,10 +312,9 @@ def _receiver(held: Held | None) -> object:
 def _fill(cell: Cell, data: Buffer) -> bool:
     """Write an ordinary array's memory, unless the task changed more than its items."""
     group, window = decode(data), cell.regions[0].window
-    if not is_bare(group) or _form(group[0]) != _form(window):
+    if not (is_bare(group) and window.flags.writeable) or _form(group[0]) != _form(window):
         return False
-    if window.flags.writeable:
-        window[...] = group[0]
+    window[...] = group[0]
     return True
 
 
@@ -325,10 +325,12 @@ def _form(array: Any) -> object:
 def _overwrite_unnamed(cell: Cell, group: list[Any]) -> None:
     """Update the memory of arrays that are gone, since other views may still show it."""
     for region in cell.regions:
-        if cell.members[region.index] is None and region.writeable:
+        if cell.members[region.index] is None:
             new = group[region.index]
             # A sync may have put a trapped array here, and a look at that would start another.
-            overwrite(region.window, Region(new).window if type(new) in native.real_types else new)
+            new = Region(new).window if type(new) in native.real_types else new
+            if region.writeable or not have_same_items(region.window, new):
+                overwrite(region.view_of(None, is_unlocked=True), new)
 
 
 def _check_peeks(members: list[Held], regions: list[Region]) -> None:

@@ -31,7 +31,7 @@ _keywords_of = vars(functools.partial)["keywords"].__get__
 
 @ByClass
 def is_pointer(cls: type) -> bool:
-    if cls is types.BuiltinMethodType or cls is types.MethodWrapperType:
+    if issubclass(cls, types.BuiltinMethodType | types.MethodWrapperType | types.MethodType):
         return True
     if issubclass(cls, types.SimpleNamespace | types.ModuleType):
         return True
@@ -119,7 +119,13 @@ def _is_owned(table: object) -> bool:
 
 
 def _pointers_among(objects: list[Any]) -> list[object]:
-    return list(itertools.compress(objects, map(is_pointer.__getitem__, map(type, objects))))
+    found = itertools.compress(objects, map(is_pointer.__getitem__, map(type, objects)))
+    return list(itertools.filterfalse(_is_pythons_method, found))
+
+
+def _is_pythons_method(item: Any) -> bool:
+    """Those meet a trap. A compiled one, as of Cython's, goes straight to its object's memory."""
+    return type(item) is types.MethodType and type(item.__func__) is types.FunctionType
 
 
 def _targets_of(pointers: list[object]) -> set[int]:

@@ -5,6 +5,7 @@ value its own. If a call that was not waited for turns out to have set it, the j
 code cannot wait, so each sync that leaves no task unfinished *lends* it their values.
 """
 
+import math
 import os
 import sys
 from collections.abc import Iterable, Set
@@ -212,7 +213,7 @@ class Variables:
         """Nothing said that a task would set a variable, so its results were not withheld."""
         found, output = Touches({}, reads, listed), self._output
         for key, (ticket, _) in self._environment.firsts().items():
-            if ticket < output.ticket and found.has_read(key):
+            if ticket < output.ticket < self._set_at.get(key, math.inf) and found.has_read(key):
                 self._object(key, "a later task")
 
     def _on_import(self, mark: str, change: imported.Change) -> None:

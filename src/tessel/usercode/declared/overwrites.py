@@ -180,7 +180,7 @@ class _Uses:
     def are_harmless(self, is_task: bool) -> bool:
         body = list(itertools.takewhile(lambda each: not self._fills(each), self._text.body))
         body += self._text.body[len(body) :][:1]
-        count = 0
+        rest, count = self._text.body[len(body) :], 0
         is_in_order = is_task and not any(
             isinstance(n, _DEFERRED) and n is not self._text for n in self._nodes
         )
@@ -190,7 +190,9 @@ class _Uses:
             # If nothing is written after a look, the worker finds any blank item that it saw.
             while is_in_order and uses and all(map(self._is_only_a_look, uses[-1])):
                 uses.pop()
-            if not all(map(self._is_harmless, itertools.chain(*uses))):
+            # An item or a selection from before the fill may be a copy, which that has not reached.
+            later = [n for each in rest for n in self._uses_in(each) if n.id != self._parameter]
+            if not all(map(self._is_harmless, itertools.chain(*uses, later))):
                 return False
         shared = (n.names for n in self._nodes if isinstance(n, ast.Global | ast.Nonlocal))
         return all(map(self._aliases.isdisjoint, shared))
@@ -229,8 +231,9 @@ class _Uses:
                 return self._is_only_a_look(parent)
             case ast.Attribute(_, name):
                 return name in _SUMMING
-            case ast.Call(callee):
-                return self._is_one_of(callee, (float, int, print, np.save, np.sum, np.mean))
+            case ast.Call(callee, [first, *_]):
+                summing = (np.sum, np.mean) if first is node else ()  # A later one is `out`.
+                return self._is_one_of(callee, (float, int, print, np.save, *summing))
         return isinstance(parent, ast.BinOp | ast.FormattedValue | ast.Return)
 
     def _is_harmless(self, node: ast.AST) -> bool:

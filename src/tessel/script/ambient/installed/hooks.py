@@ -272,7 +272,9 @@ def _wrap(checked: Any, root: Any, before: Callable[[Call], Any], line: str = ""
     )
     if name.endswith("threads"):  # A task gets those of its `cores`.
         return checked
-    key = (getattr(inner, "__code__", None) or type(inner), name, _class_of(owner, inner))
+    # An object with a `__getattr__` may answer to any name.
+    code = None if hasattr(type(inner), "__getattr__") else getattr(inner, "__code__", None)
+    key = (code or type(inner), name, _class_of(owner, inner))
     callee, line = _callee(key, package), line or _line(2)
     if history.seeded and not SEEDS.search(name):
         draws.before_use(package, _place(2))
@@ -295,7 +297,8 @@ def _is_capsule(owner: Any) -> bool:
 
 def _class_of(owner: Any, function: Any) -> object:
     if owner is None:
-        return packages.module_of(function), getattr(function, "__qualname__", "")
+        name = getattr(function, "__qualname__", "")
+        return packages.module_of(function), name if type(name) is str else ""
     return owner if issubclass(type(owner), type) else type(owner)
 
 
