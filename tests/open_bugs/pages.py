@@ -14,21 +14,29 @@ def current_pages():
     """Return the text that each page should have."""
     entries = read_entries()
     groups = {kind: [entry for entry in entries if entry.kind == kind] for kind in KINDS}
-    counts = "".join(f"| {kind} | {len(group)} |\n" for kind, group in groups.items())
     lists = "".join(
         f"\n## {kind}\n\n{''.join(map(_item, group))}" for kind, group in groups.items() if group
     )
     parts = {
-        "README.md": f"\n| Kind | Open |\n| --- | --- |\n{counts}",
+        "README.md": "".join(_folded(kind, group) for kind, group in groups.items()),
         "docs/known-issues.md": lists,
     }
     return {ROOT / page: _filled(ROOT / page, part) for page, part in parts.items()}
 
 
+def _folded(kind, group):
+    firsts = ((re.split(r"(?<=\.) ", entry.text)[0], entry) for entry in group)
+    items = "".join(f"- {sentence} {_link(entry, '')}\n" for sentence, entry in firsts)
+    return f"\n<details><summary>{kind}: {len(group)}</summary>\n\n{items}\n</details>\n"
+
+
+def _link(entry, root):
+    return f"([`{entry.script.stem}`]({root}{entry.script.relative_to(ROOT)}))"
+
+
 def _item(entry):
-    link = f"([`{entry.script.stem}`](../{entry.script.relative_to(ROOT)}))"
     lines = textwrap.wrap(entry.text, 118, break_on_hyphens=False, break_long_words=False)
-    return "- " + "\n  ".join([*lines, link]) + "\n"
+    return "- " + "\n  ".join([*lines, _link(entry, "../")]) + "\n"
 
 
 def _filled(page, part):

@@ -40,10 +40,10 @@ def test_open_bug(entry, tmp_path):
 
 @pytest.mark.parametrize(
     "script",
-    [e.script for e in read_entries() if e.kind == "Proven limits" and e.script.suffix == ".py"],
+    [e.script for e in read_entries() if "`--check` finds" in e.text and e.script.suffix == ".py"],
     ids=lambda script: script.stem,
 )
-def test_check_finds_a_proven_limit(script, tmp_path):
+def test_check_finds_what_its_entry_says(script, tmp_path):
     run = CHECK.run(tmp_path, script, env={"TESSEL_SLOTS": "4"}, timeout=HANG_SECONDS)
     faults = [line for line in run.stderr.splitlines() if re.match("tessel: (?!.*: note: )", line)]
     assert run.status == 1, str(run)
@@ -75,7 +75,8 @@ def compare_with_oracle(script, tmp_path, settings):
         outcomes.append(runner.run(folder, script, env=settings, timeout=HANG_SECONDS))
         folder.rename(tmp_path / name)
     expected, actual = outcomes
-    assert expected.status == 0, f"The script is broken: {expected}"
+    must_fail = "# fails here" in script.read_text()
+    assert bool(expected.status) == must_fail, f"The script is broken: {expected}"
     for part in "status", "stdout", "files":
         if getattr(expected, part) != getattr(actual, part):
             return f"another {part}: {actual}\n--- line by line\n{expected.stdout}"

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: Compiled code that keeps an array's address, and no reference to it, misses a task's write if the address is in disguise
 #: or outside `malloc`'s main heap, as in a pool of its own. `--check` finds that. Sync the array first.
 #: Shows: another stdout: exit status 0

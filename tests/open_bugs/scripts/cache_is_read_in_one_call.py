@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: A call reads what an earlier one left in a cached object, or in an attribute that `__getstate__` leaves out,
 #: though no trial did. `--check` finds it. The same goes for where a library [keeps its caches](libraries.md#from-one-task-to-another),
 #: and for a cached object that cannot be pickled. There the result can also vary between runs, and `--check` can miss it.

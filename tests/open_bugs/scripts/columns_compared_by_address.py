@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: A frame or series in a result has a copy of a column that it shares with an argument, so their addresses differ as
 #: numbers, as from `ctypes` or `id`. `--check` finds that. Compare values.
 #: Shows: another stdout: exit status 0

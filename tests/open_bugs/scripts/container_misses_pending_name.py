@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: A program that cannot be followed is handed a file's path, and also uses a name of its own for it. It finds the disk's state if nothing is
 #: there yet, or if it only asks for the status. So the result can vary between runs. The run names the line. `--check` finds it in a line's first two
 #: calls, for a file that the run has written. Use only the path. A server that a task asks to read a path, as through paramiko, sees the disk too,

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: A script that ends by its own error or status leaves just the files that plain Python does. So a copy of its folder
 #: with no extended attributes, as by `cp -r`, starts a new job, unless it lies beside that folder, or has its times and
 #: the undo log above it. Give `--moved-from`.

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: After an edit, a stopped run's file returns beside the new run's if their names differ, as by a time or a process's
 #: id, unless `uuid4`, `token_hex` or `tempfile` drew both. That can double a data set. The run names the file.
 #: Shows: (?s)FAULT: 2 parts.*is back in place

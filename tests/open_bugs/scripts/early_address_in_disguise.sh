@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: Under plain `python`, a resume repeats the changes of a libc function whose address was taken before `import tessel`,
 #: if no `ctypes` or cffi object of it is left, and it is kept only in disguise, in a mapped file or on a C stack. The
 #: resume names the changed files in and around the job's folder. Import Tessel first.

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: Someone else changes one of a job's files just after the job has changed any, and its machine is lost before the next
 #: check: about a second later, or more in a job with very many files. The resume undoes that change unasked,
 #: saves the file, and says that it could not tell.

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: Someone else changes bytes of a file while the script or its program has those very bytes in a writable mapping,
 #: as by `np.memmap`. If the program ends so, and nobody waits for it, that lasts until the next check. The resume undoes the edit unasked, saves the file,
 #: and says that it could not tell.

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Lost data
 #: A thread or program that a task left waiting dies with its worker. What a timer or something outside would have woken it to write
 #: is lost, and so is what it wrote in about its last 50 ms. The run names the task's line. Wait for it in the task.
 #: Shows: FAULT: the helper's file is missing

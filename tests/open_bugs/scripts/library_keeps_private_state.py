@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: What an installed library [keeps as it would a cache](libraries.md#what-each-process-keeps-to-itself) does not pass
 #: from tasks to the script. Nor does it pass to tasks if its module has also kept an integer, a flag, a temporary path or an
 #: object that is not plain data. `--check` finds an answer that depends on it.

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: A call reads what an earlier one left in a compiled model, though no [trial](compiled-models.md#a-model-that-keeps-state)
 #: did. To find that would double every ensemble's cost. `--check` finds it. Set everything up in each call.
 #: Shows: another stdout: exit status 0

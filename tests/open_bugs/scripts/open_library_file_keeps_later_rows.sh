@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: A task's failure ends the run. A file that was open at that call keeps the script's later writes until the resume,
 #: if a library such as `gzip` holds it, it has two handles, or a `finally` is around the call. What a library's generator
 #: cleans up in a later turn of the loop stays too. The run names the file.

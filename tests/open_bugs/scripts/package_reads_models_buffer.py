@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: The script reads a model's state that no trial read. That is missed if it cannot be sent, and is read by the tasks' own
 #: routine or lies in a library that the model needs; or if it has pointers, and an installed package reads it there.
 #: `--check` finds it. Return the value from the task.

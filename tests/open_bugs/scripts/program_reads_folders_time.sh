@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: A done task is not run again if its program or compiled code read a folder's time, and only that has changed. The
 #: resume says so. Declare it `ReadDir`.
 #: Shows: FAULT: printed 1000

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: Code that reaches an object's dict by a bare address or by its memory, and does not ask Python for it, misses a `cached_property`
 #: that only tasks have filled. `--check` finds it. Call `vars` on the object first.
 #: Shows: another stdout: exit status 0

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: An attribute cannot be pickled, your `__getstate__` leaves it out, and your code makes it anew in another process. It then
 #: lacks any hidden state that no trial has shown. It gets no trial in the script, or if it has a file open. `--check`
 #: finds it. Set it up wholly where you make it.

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: After an edit that makes the script fill an installed library's keyed cache in another way, a resume or `--reuse` may
 #: [keep a result](libraries.md#what-the-script-has-left-in-a-librarys-caches) that depends on that, such as a sum of its entries.
 #: The run names the module. Use `--fresh`.

@@ -1,4 +1,4 @@
-#: Proven limits
+#: Wrong answers
 #: In a task, an unsorted `os.listdir` or `glob` may give declared and new files in another order than in the script. They come by name, or in
 #: the file system's order if the node keeps its data on that of the job's folder. Line by line, too, the order depends on the disk. Sort it.
 #: Shows: FAULT: the task listed
