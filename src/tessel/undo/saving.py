@@ -1,11 +1,17 @@
-"""Saving for good what must leave its path, and has no other to go to."""
+"""Saving for good what must leave its path, and has no other to go to.
+
+Tessel destroys a user's bytes only where the script itself does, line by line. Any other removal
+goes through `Saver.drop`.
+"""
 
 import itertools
 import os
 import shutil
 import stat
 
-from tessel.undo import files, stores
+from tessel.intercept import observer
+from tessel.system.removal import remove
+from tessel.undo import asides, files, stores
 from tessel.undo.choices import Notify, named
 from tessel.undo.metadata import open_up
 
@@ -16,6 +22,24 @@ class Saver:
         self._saved: dict[str, list[str]] = {}  # The paths, by the folder that has their content.
         self._targets: list[str] = []
         self._folders: dict[str, str] = {}
+
+    def drop(self, item: str, path: str, root: str = "") -> None:
+        """Remove `item`, which is or was at `path`. Save each file of it that is not there too."""
+        with observer.paused():
+            for source, status in files.walk(item):
+                place = path + source[len(item) :]
+                if stat.S_ISDIR(status.st_mode):
+                    open_up(source)
+                elif asides.is_placeholder(source) or (
+                    source != place and files.starts_with(place, source)
+                ):
+                    continue
+                elif not observer.is_observed():
+                    self.save(source, place, root)
+                elif stat.S_ISREG(status.st_mode) or stat.S_ISLNK(status.st_mode):
+                    # An undo may need the file itself.
+                    self.save_copy(source, place, root or stores.root_of(item))
+        remove(item)
 
     def save(self, item: str, path: str, root: str = "") -> None:
         """Move away `item`, which was once at `path`. It is in a store, or beside that `root`."""
@@ -29,8 +53,9 @@ class Saver:
             shutil.rmtree(item)
 
     def save_copy(self, item: str, path: str, root: str) -> str:
-        files.sync([target := shutil.copy2(item, self.place_for(path, root))])
-        return str(target)
+        shutil.copy2(item, target := self.place_for(path, root), follow_symlinks=False)
+        files.sync([target])
+        return target
 
     def place_for(self, path: str, root: str) -> str:
         """Return a free path that ends as `path` does."""
