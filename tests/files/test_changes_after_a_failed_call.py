@@ -25,6 +25,18 @@ def append(path, text):
     with open(path, "a") as file:
         file.write(text)
 
+@tessel.task
+def add_row(path: tessel.ReadWriteFile, text):
+    append(path, text)
+
+@tessel.task
+def add_file(folder: tessel.ReadWriteDir, name):
+    append(f"{folder}/{name}", name)
+
+@tessel.task
+def count(total: tessel.Accumulate[list]):
+    total.append(1)
+
 def let_it_fail():
     Path(GATE).touch()
 """
@@ -66,6 +78,41 @@ sys.path.append(os.path.abspath("site-packages"))
 import library
 """
 CASES = {
+    "a-later-task-replaced-the-scripts-file": """
+append("readings", "42")
+model(True, "log")
+append("readings", "!")
+for name in "readings", "table", "readings":
+    add_row(name, "later")
+    tessel.sync(name)
+let_it_fail()
+""",
+    "earlier-outputs-were-only-on-disk-in-later-ones": """
+for year in "0123":
+    add_row("table", year)
+    add_file("inputs", year)
+    add_row("inputs/a", year)
+    model(year == "1", "log")
+tessel.sync(["table", "inputs"])
+let_it_fail()
+""",
+    "a-later-file-was-synced-with-an-earlier-folder": """
+add_file("inputs", "c")
+model(True, "log")
+add_row("inputs/a", "later")
+tessel.sync("inputs")
+let_it_fail()
+""",
+    "tasks-follow-the-exception": """
+result, total = model(True, "log"), []
+os.remove("inputs/b")
+count(total)
+let_it_fail()
+try:
+    tessel.sync(result)
+finally:
+    tessel.barrier()
+""",
     "rows": """
 for member in range(4):
     model(member == 2, f"log{member}")

@@ -67,6 +67,7 @@ class Ahead:
         self._raised: dict[int, _Ending] = {}  # By ticket: as the script got its error.
         self._ended: _Ending | None = None  # At the script's last line.
         self._latest: _Ending | None = None
+        self._went_on = 0  # The ticket of the last call that was made in no handler or clean-up.
         self._last_call = 0, 0  # Its ticket and its line, if any file was open.
 
     def before_change(self, path: str = "") -> None:
@@ -105,6 +106,8 @@ class Ahead:
     def before_call(self) -> None:
         ticket, held = self._link.next_ticket, self._held
         around = self._cleanups.before_call(ticket, sys._getframe(1))
+        if sys.exception() is None and not self._ended:
+            self._went_on = ticket
         if held.earlier and loader.has_script:
             held.take_over_earlier()
         if held.open or held.opened:
@@ -131,7 +134,7 @@ class Ahead:
         """The tasks before `settled` are done, or have failed."""
         self._failed.update(failed)
         for raised, then in self._raised.copy().items():
-            if then.ticket < self._link.next_ticket and raised < settled:  # It has gone on.
+            if then.ticket <= self._went_on and raised < settled:
                 del self._raised[raised]
                 self._failed.discard(raised)
         first = min([settled, *self._failed, *self._raised.copy()])
@@ -141,10 +144,14 @@ class Ahead:
         while self._tidyings and all(c.stop <= self._released for c in self._tidyings[0].calls):
             self._tidyings.popleft()
 
-    def go_back(self, ticket: int) -> None:
-        """This task's failure ends the run."""
-        if not loader.has_script or ticket < self._released:
-            return
+    def go_back(self, ticket: int) -> set[str] | None:
+        """This task's failure ends the run. Return what keeps a later change: None for all."""
+        if not loader.has_script:
+            return None
+        if ticket < self._released:
+            if self._has_run_ahead:
+                self._link.on_notice("the script's changes after the call that failed stay")
+            return None
         ending = self._raised.get(ticket) or self._ended or self._begin_ending()
         self._held.look(self._link.next_ticket, [])
         texts = {h: h.file for h in self._held.open.values() if type(h.file) is io.TextIOWrapper}
@@ -161,25 +168,32 @@ class Ahead:
                 spared.add(path)
                 unsure.update(() if ending.is_at_call else [path])
         with _flushed([file for h, file in texts.items() if h.path not in hooks.ordered_paths]):
-            stays = self._staying(ticket, ending)
+            stays = self._staying(ticket, ending, kept := set[str]())
             mixed = self._run.undo_to(2 * ticket, stays, spared | hooks.ordered_paths, unwritten)
         if mixed := {*mixed, *filter(os.path.exists, unsure)} - hooks.ordered_paths:
             self._link.on_notice(
                 f"{named(mixed)} may hold what the script wrote after the call that failed"
             )
+        return kept | mixed | spared | hooks.ordered_paths
 
     def saw_all_published(self) -> None:
         self._set_ahead(False)
 
-    def _staying(self, ticket: int, ending: _Ending) -> Callable[[int, int, str], bool]:
+    def _staying(
+        self, ticket: int, ending: _Ending, kept: set[str]
+    ) -> Callable[[int, int, str], bool]:
+        """The function adds the path of each change that stays to `kept`."""
         tidyings = [t for t in self._tidyings.copy() if any(ticket in each for each in t.calls)]
         # Line by line these were never opened, so they are not flushed or closed either.
         needless = {each.path for each in ending.unwritten if each.calls.start > ticket}
 
         def stays(place: int, mark: int, path: str) -> bool:
             if mark < 2 * ending.ticket - 1:
-                return any(each.has(place, path) for each in tidyings)
-            return path not in needless or place > ending.reopened.get(path, place)
+                is_kept = any(each.has(place, path) for each in tidyings)
+            else:
+                is_kept = path not in needless or place > ending.reopened.get(path, place)
+            kept.update([path] * is_kept)
+            return is_kept
 
         return stays
 

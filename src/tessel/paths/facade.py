@@ -388,6 +388,11 @@ class Files:
                     self._publisher.publish(late, failure or None)
                 else:
                     paths += late
+            self._disk.put_all_back()
+            if failure and has_raised and (kept := self._ahead.go_back(failure)) is not None:
+                overtaken, missing = self._history.enter_overtaken(failure, root, kept)
+                self._publisher.publish(overtaken)
+                paths += missing
             if paths:
                 more = f" and {len(paths) - 3} more" * (len(paths) > 3)
                 print(
@@ -395,9 +400,6 @@ class Files:
                     "the failure had been replaced, and were not made again",
                     file=sys.stderr,
                 )
-            self._disk.put_all_back()
-            if failure and has_raised:
-                self._ahead.go_back(failure)
             self._disk.flush()
             self._is_flushed = True
             if not paths:
