@@ -4,8 +4,12 @@ from collections.abc import Iterable
 
 from tessel.core.attempts import Unit
 
+#: A worker's death costs its task no retry. But a task that is `FELLED` this often has failed.
+MAX_KILLS = 8
+#: Other kills are never its error. After so many in a row with nothing else going on, a job stops.
+MAX_FUTILE_KILLS = 32
 STUCK_SECONDS = 60.0
-_GRACE_SECONDS, _LASTING_SECONDS = 10.0, 5.0
+_GRACE_SECONDS = 10.0
 
 
 class Setbacks:
@@ -23,13 +27,8 @@ class Setbacks:
         self._last, self._executed = now, executed
         self._longest = max(self._longest, now - sent_at)
 
-    @property
-    def are_lasting(self) -> bool:
-        """Whether the gentler remedies have had their time."""
-        return self._last - self._first > _LASTING_SECONDS
-
-    def are_hopeless(self, underway: Iterable[Unit], patience: float = 1.0) -> bool:
+    def are_hopeless(self, underway: Iterable[Unit]) -> bool:
         """A unit that is older than they are, or has far outlasted them all, may yet succeed."""
         oldest = max(self._first, self._last - 2 * self._longest - _GRACE_SECONDS)
-        is_long = self._last - self._first > patience * STUCK_SECONDS
+        is_long = self._last - self._first > STUCK_SECONDS
         return is_long and all(unit.sent_at > oldest for unit in underway)

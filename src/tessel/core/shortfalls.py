@@ -26,6 +26,7 @@ class Shortfalls:
         self._shapes: set[Size] = set()
         self._known: dict[str, Member] = {}
         self._lacking: dict[Size, float] = {}  # Since when.
+        self._tried: dict[Size, int] = {}
 
     def meet(self, members: Iterable[Member]) -> None:
         for member in members:
@@ -33,9 +34,11 @@ class Shortfalls:
                 self._known[member.name] = member
                 self._shapes.add(member.size)
 
-    def check(self, hosts: Collection[Host], now: float) -> None:
+    def check(self, hosts: Collection[Host], tried: dict[Size, int], now: float) -> None:
+        """`tried` has what a waiting trial needs, with its task."""
+        self._tried = tried
         graph, before, self._lacking = self._graph, self._lacking, {}
-        for size in graph.unfinished_sizes():
+        for size in graph.unfinished_sizes() | tried:
             if self.max_nodes:
                 self._check_can_come(size)
                 continue
@@ -76,6 +79,8 @@ class Shortfalls:
 
     def _first(self, size: Size) -> str:
         graph, tasks = self._graph, self._graph.tasks
+        if size in self._tried:
+            return f"a trial of {graph.describe(self._tried[size])}"
         kinds = {number for number, kind in enumerate(graph.kinds) if kind.size == size}
         rows = range(1, graph.count)
         return graph.describe(
