@@ -235,3 +235,15 @@ def test_it_gives_the_refusal_that_a_run_would_and_keeps_a_strangers_change(desk
 def test_it_asks_for_no_nodes_and_stays_in_the_foreground(laptop, option):
     laptop.write("")
     assert "cannot go with --slurm or --detach" in dry(laptop, option, status=1)
+
+
+def test_a_barrier_after_calls_whose_input_has_changed_is_passed(laptop):
+    script = """
+        import tessel
+        results = [tessel.task(lambda n: n * open("rate").read())(n) for n in range(4)]
+        tessel.barrier()
+    """
+    laptop.write(script, {"rate": "7"})
+    laptop.run("--reuse")
+    laptop.edit("7", "8", "rate")
+    assert "0 calls would be skipped, and 4 would run" in dry(laptop, "--reuse")

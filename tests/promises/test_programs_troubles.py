@@ -67,6 +67,26 @@ def simulate(marks):
 
 print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
 """
+HANDLED = """
+import signal, threading
+
+@task
+def simulate(marks):
+    if os.listdir(marks):
+        return "again"
+    told_to_stop = threading.Event()
+    before = signal.signal(signal.SIGTERM, lambda *_: told_to_stop.set())
+    os.mkdir(f"{marks}/{os.getpid()}")
+    while not told_to_stop.is_set():
+        time.sleep(0.01)
+    signal.signal(signal.SIGTERM, before)
+    return "cut short"
+
+print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+"""
+TRAPPED = SWALLOWED.replace("mkdir", "trap exit TERM; mkdir").replace(
+    "exec sleep 600", "while sleep 0.01; do :; done"
+)
 SURVIVOR = """
 import subprocess
 from pathlib import Path
@@ -107,11 +127,19 @@ int main(int count, char **words) {
 @pytest.mark.parametrize(
     "source",
     [
-        *(KILLED, SWALLOWED, AFTER_OWN_SIGNALS),
+        *(KILLED, SWALLOWED, HANDLED, TRAPPED, AFTER_OWN_SIGNALS),
         AFTER_THE_SAME_SIGNAL.replace("START", "subprocess.getoutput"),
         AFTER_THE_SAME_SIGNAL.replace("START", "os.system"),
     ],
-    ids=["raised", "swallowed", "own-signals", "same-signal", "same-signal-system"],
+    ids=[
+        "raised",
+        "swallowed",
+        "handled",
+        "trapped",
+        "own-signals",
+        "same-signal",
+        "same-signal-system",
+    ],
 )
 def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path, source):
     (marks := tmp_path / "marks").mkdir()
@@ -121,6 +149,59 @@ def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path, source):
         os.kill(int(os.listdir(marks)[0]), signal.SIGTERM)
         outcome = script.finish()
     assert outcome.stdout == "again\n", str(outcome)
+
+
+def test_a_program_that_is_killed_again_and_again_is_never_believed(cluster, tmp_path):
+    (marks := tmp_path / "marks").mkdir()
+    source = SWALLOWED.replace("not os.listdir(marks)", "len(os.listdir(marks)) < 4")
+    write_files(tmp_path / "work", {"script.py": HEADER + source})
+    killed = set()
+    with cluster.runner.start(tmp_path / "work", args=[marks]) as script:
+        for _ in range(4):
+            script.wait_for(lambda: set(os.listdir(marks)) - killed, "the program")
+            (program,) = set(os.listdir(marks)) - killed
+            killed.add(program)
+            os.kill(int(program), signal.SIGKILL)
+        outcome = script.finish()
+    assert outcome.stdout == "again\n", str(outcome)
+
+
+def test_a_task_that_handles_its_own_signals_runs_once(cluster, tmp_path):
+    body = """
+        import signal
+
+        @task
+        def simulate():
+            os.write(2, b"began")
+            heard = []
+            before = signal.signal(signal.SIGUSR1, lambda *_: heard.append(1))
+            signal.raise_signal(signal.SIGUSR1)
+            os.system(f"setsid -w sh -c 'kill -USR1 {os.getpid()}'")
+            while len(heard) < 2:
+                time.sleep(0.01)
+            signal.signal(signal.SIGUSR1, before)
+
+        tessel.sync(simulate())
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 0 and outcome.stderr.count("began") == 1, str(outcome)
+
+
+def test_an_error_outside_the_tasks_code_cannot_be_skipped(cluster, tmp_path):
+    body = """
+        @task
+        def simulate():
+            from tessel.worker import origins
+            sound, origins.marks = origins.marks, lambda *_: setattr(origins, "marks", sound) + 1
+            return [1]
+
+        try:
+            tessel.sync(simulate())
+        except Exception:
+            pass
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 1 and "TypeError" in outcome.stderr, str(outcome)
 
 
 @pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "done"])

@@ -92,6 +92,15 @@ def test_it_stops_once_and_is_then_right(name, cluster, tmp_path):
     assert (again.status, again.stdout) == (0, expected.stdout), str(again)
 
 
+def test_a_mended_script_runs_on_workers_again(cluster, tmp_path):
+    for step in "m", "1":
+        body = f"return mesh.grid({step}), os.getpid() == PID"
+        write_files(tmp_path, study(body, "PID = os.getpid()", "member(1)[1], member(2)[1]"))
+        outcome = cluster.runner.run(tmp_path)
+        assert (AGAIN in outcome.stderr) == (step == "m"), str(outcome)
+    assert outcome.stdout == "False False\n"
+
+
 COLD = "began = {0}\ntime.sleep(mesh.is_cold() * 0.3)\nreturn mesh.grid() * m, ({0} - began) // {1}"
 #: Only the first part of a result is printed.
 PLAIN = {
@@ -189,6 +198,49 @@ def test_a_loss_during_a_trial_changes_no_verdict(victim, step, tmp_path):
         assert "not checked" not in outcome.stderr
         outcome = cluster.runner.run(folder) if step != "1" else outcome
     assert (outcome.status, outcome.stdout) == (0, "[6, 6]\n"), str(outcome)
+
+
+def test_a_trial_that_keeps_being_killed_gives_no_verdict(cluster, tmp_path):
+    name, go, killed = f"kill {os.getpid()}", tmp_path / "go", set()
+    files = study(HELD.format(step=1, name=name), f"GO = tessel.untracked({str(go)!r})")
+    write_files(folder := tmp_path / "work", files)
+
+    def held():
+        return {p.pid for p in psutil.process_iter(["name"]) if p.info["name"] == name} - killed
+
+    with cluster.runner.start(folder) as running:
+        for _ in range(6):
+            running.wait_for(held, "the trial")
+            killed.add(worker := held().pop())
+            os.kill(worker, signal.SIGKILL)
+        go.touch()
+        outcome = running.finish()
+    assert (outcome.status, outcome.stdout) == (0, f"{[6] * 6}\n"), str(outcome)
+
+
+def test_a_trial_waits_for_nodes_and_says_so(tmp_path):
+    name, go = f"wait {os.getpid()}", tmp_path / "go"
+    before = f"GO = tessel.untracked({str(go)!r})"
+    files = study(HELD.format(step=1, name=name), before, "[member(1), member(2)]")
+    write_files(folder := tmp_path / "work", files)
+    with running_cluster(tmp_path / "cluster") as cluster, cluster.runner.start(folder) as running:
+        running.wait_for(
+            lambda: any(p.info["name"] == name for p in psutil.process_iter(["name"])), "the trial"
+        )
+        for node in cluster.status()["nodes"]:
+            os.kill(node["pid"], signal.SIGKILL)
+        running.wait_for(lambda: "waiting for nodes" in running.stderr, "the notice")
+        go.touch()
+        cluster.up()
+        outcome = running.finish()
+    assert (outcome.status, outcome.stdout) == (0, "[6, 6]\n"), str(outcome)
+
+
+def test_the_inputs_of_tried_calls_do_not_fill_the_stores(tmp_path):
+    stages = (f"field = task(lambda f: f + mesh.grid() * {n})(field)" for n in range(12))
+    before = "\n".join(["field = task(lambda: np.zeros(500_000))()", *stages])
+    with running_cluster(tmp_path / "cluster", 2, 2, ["--store-size", "40MB"]) as cluster:
+        check_verdict(cluster.runner, tmp_path, study("pass", before, "field[0]"), stops=False)
 
 
 PIPELINE = """

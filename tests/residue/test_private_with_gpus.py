@@ -120,13 +120,15 @@ def test_an_ensemble_stays_parallel_and_shares_no_gpu_with_a_trial(two_gpus, tmp
     assert any(a < other < b for a, b in zip(starts, ends, strict=True) for other in starts)
 
 
-def test_a_trial_does_not_wait_for_gpus_that_are_gone(tmp_path):
+def test_a_trial_whose_gpus_are_gone_stops_the_job_with_no_verdict(tmp_path):
     before = "@task(gpus=1)\ndef fill():\n    mesh.grid(0.5)\nfill()"
     write_files(tmp_path, study("return float(mesh.grid())", before, "sys.argv[1] or member(1)"))
     for devices in "0", "":
         way = {"env": {"CUDA_VISIBLE_DEVICES": devices}, "options": ["--reuse"], "args": [devices]}
         outcome = EMBEDDED.run(tmp_path, **way)
-        assert (AGAIN in outcome.stderr) == (not devices), str(outcome)
+        assert ("a trial of fill" in outcome.stderr) == (not devices), str(outcome)
+    way["env"]["CUDA_VISIBLE_DEVICES"] = "0"
+    assert AGAIN in EMBEDDED.run(tmp_path, **way).stderr
     assert EMBEDDED.run(tmp_path, **way).stdout == "3.0\n"
 
 

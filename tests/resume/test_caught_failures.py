@@ -4,9 +4,10 @@ import shutil
 
 import pytest
 
+from tests.cluster.heads import kill, members
 from tests.resume.jobs import Job
 from tests.support.clusters import running_cluster
-from tests.support.scripts import SCRIPT, Runner
+from tests.support.scripts import SCRIPT, Runner, write_files
 
 PRELUDE = """
     import os, signal, sys, time
@@ -203,5 +204,47 @@ def test_a_failure_whose_copies_are_all_lost_is_tried_again(catch, tmp_path):
         for node in "node0", "node1":
             shutil.rmtree(cluster.folder / "data" / node)
         cluster.up()
+        stopped, ran = job.run()
+        assert stopped.status == 1 and "tried anew" in stopped.stderr and not ran, str(stopped)
         outcome, ran = job.run()
     assert outcome.status == 0 and ran["download"] == outcome.stdout.count("asking"), str(outcome)
+
+
+def test_a_failure_whose_nodes_are_down_stands(tmp_path, monkeypatch):
+    impatient = """
+        import sys
+        if "tessel.master" in sys.orig_argv:
+            import tessel.core.lineage
+            tessel.core.lineage.ABSENCE_SECONDS = 1.0
+    """
+    write_files(tmp_path / "site", {"sitecustomize.py": impatient})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"))
+    source = (
+        PRELUDE
+        + CATCHES["at the call"].replace("grid(9000)", "0")
+        + "print(forcing)\n    pause()\n"
+    )
+    with running_cluster(tmp_path / "cluster", 4, 1) as cluster:
+
+        def leave_only(*names):
+            cluster.up()
+            for name, member in members(cluster).items():
+                if name.startswith("node") and name not in names:
+                    kill(member)
+
+        job = Job(tmp_path, cluster.runner, {SCRIPT: source})
+        leave_only("node0", "node1")
+        (job.control / "down").touch()
+        job.stop_part_way()
+        (job.control / "down").unlink()
+        cluster.down()  # Or the new nodes would get copies.
+        for name in "node0", "node1":
+            (cluster.folder / "data" / name / "packs-1").rename(tmp_path / name)
+        leave_only("node2", "node3")
+        stopped = job.run()[0]
+        assert stopped.status == 1 and "nodes that are down" in stopped.stderr, str(stopped)
+        for name in "node0", "node1":
+            packs = cluster.folder / "data" / name / "packs-1"
+            shutil.copytree(tmp_path / name, packs, dirs_exist_ok=True)
+        cluster.up()
+        assert job.run()[0].stdout == "asking\nno answer\n"

@@ -35,6 +35,7 @@ def settle():
     sync(task(abs)(-3))
 """
 STUDY = "print(sum(run.sum() for run in [member(load(n)) for n in range(6)]))"
+SUMMARY = "settle()\nsys.exit(os.path.exists(FOLDER + '/trouble'))"
 SCRIPTS = {
     "exit handler": f"atexit.register(settle)\n{STUDY}",
     "finally": f"try:\n    {STUDY}\nfinally:\n    settle()",
@@ -58,6 +59,17 @@ def main():
     print(sum(run.sum() for run in runs))
 atexit.register(settle)
 sys.exit(main())
+""",
+    "a summary": f"try:\n    {STUDY}\nexcept BaseException:\n    pass\n{SUMMARY}",
+    "a summary after a named error": f"""
+def main():
+    runs = [member(n) for n in range(5)]
+    print(sum(run.sum() for run in [*runs, member(load(5))]))
+try:
+    main()
+except BaseException as error:
+    print(repr(error))
+{SUMMARY}
 """,
     "accumulator": """
 total = np.zeros(10_000)
@@ -110,15 +122,12 @@ def test_a_handler_frees_only_its_own_versions():
     assert drops.take() == ([2], [(4, 12)])
 
 
-def test_lack_of_room_frees_held_drops_but_not_those_of_a_run_that_has_failed():
+def test_what_was_made_before_a_signal_stays_until_a_good_end():
     drops = Drops(lambda: 10)
-
-    def when_cramped_twice():
-        return [(drops.give_way(), drops.take()[0])[1] for _ in range(2)]
-
-    drops.drop(2)
-    assert when_cramped_twice() == [[], [2]]
-    drops.drop(4)
-    drops.seal()
-    drops.drop(6)
-    assert when_cramped_twice() == [[], [6]]
+    with pytest.raises(KeyboardInterrupt), drops:
+        raise KeyboardInterrupt
+    drops.drop(2), drops.drop(11), drops.drop(-1), drops.replace((4, 12))
+    drops.before_call()
+    assert drops.take() == ([-1, 11], [])
+    drops.end()
+    assert drops.take() == ([2], [(4, 12)])

@@ -12,7 +12,7 @@ from tests.cluster.heads import kill, members
 from tests.resume.jobs import Job
 from tests.support.clusters import running_cluster
 from tests.support.commands import TESSEL, TIMEOUT_SECONDS
-from tests.support.scripts import EMBEDDED, SCRIPT
+from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 
 BLOWS_UP = """
     from control import pause
@@ -95,36 +95,6 @@ def test_an_error_that_ends_the_script_keeps_its_inputs_on_low_disks(tmp_path):
     assert outcome.status == 0 and not ran, str(outcome)
 
 
-def test_the_inputs_of_failures_give_way_while_the_script_only_collects(tmp_path):
-    source = """
-    from control import pause
-
-    @task
-    def member(number, forcing):
-        assert number % 2
-
-    results = [member(number, spin_up(10**7)) for number in range(24)]
-    pause()
-    good = 0
-    for result in results:
-        try:
-            sync(result)
-            good += 1
-        except AssertionError:
-            pass
-    print(good)
-    """
-    with running_cluster(tmp_path / "cluster", 2, 2, ["--store-size", "60MB"]) as cluster:
-        job = Job(tmp_path, cluster.runner, {SCRIPT: YEARS + source})
-        (job.control / "hold").touch()
-        with cluster.runner.start(job.folder) as script:
-            script.wait_for(
-                lambda: any(each["failed"] >= 3 for each in cluster.status()["jobs"]), "failures"
-            )
-            (job.control / "hold").unlink()
-            assert (script.wait(), script.stdout) == (0, "12\n"), str(script)
-
-
 def run_on_a_low_disk(job, home, commands):
     """Others have left 40 MB free in `home`, which is TESSEL_HOME."""
     if subprocess.run(["unshare", "-rm", "true"], capture_output=True).returncode:
@@ -150,25 +120,6 @@ def test_nothing_is_given_up_if_that_would_leave_the_disks_as_low(tmp_path):
     assert (job.control / "ran").read_text().split() == ["spin_up"] * 3
 
 
-def test_the_inputs_of_caught_failures_leave_the_script_room_on_a_low_disk(tmp_path):
-    source = """
-    import shutil
-
-    for _ in range(14):
-        result = year(spin_up(10**6))
-        try:
-            sync(result)
-        except AssertionError:
-            pass
-    while shutil.disk_usage(os.environ["TESSEL_HOME"]).free < 20 * 10**6:
-        time.sleep(0.05)
-    print("there is room")
-    """
-    job = Job(tmp_path, EMBEDDED, {SCRIPT: YEARS + source})
-    done = run_on_a_low_disk(job, tmp_path / "home", f"exec {TESSEL} run {SCRIPT}")
-    assert done.stdout == "there is room\n", done.stderr
-
-
 def test_an_embedded_member_that_cannot_start_for_a_while_is_not_given_up(tmp_path):
     source = """
     sync(spin_up(1))
@@ -188,3 +139,21 @@ def test_an_embedded_member_that_cannot_start_for_a_while_is_not_given_up(tmp_pa
         aside.rename(disk)
         (job.control / "hold").unlink()
         assert (script.wait(), script.stdout) == (0, "2\n"), str(script)
+
+
+def test_only_the_crash_that_an_error_names_leaves_its_files(tmp_path):
+    script = """
+        import os, tessel
+
+        @tessel.task(retries=3)
+        def model(log: tessel.WriteFile):
+            with open(log, "w") as file:
+                file.write("blew up")
+            os._exit(1)
+
+        model("log")
+    """
+    write_files(tmp_path / "work", {SCRIPT: script})
+    outcome = EMBEDDED.run(tmp_path / "work", env={"TESSEL_HOME": str(tmp_path / "home")})
+    (kept,) = (tmp_path / "home/killed").iterdir()
+    assert str(kept) in outcome.stderr, str(outcome)

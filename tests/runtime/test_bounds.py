@@ -36,39 +36,6 @@ def test_synced_values_stay_for_a_resumed_run(tmp_path):
         assert run.report["executed"] == 0, str(run)
 
 
-@pytest.mark.parametrize("call", ["fit(field)", "blend(fit(0), field)"])
-def test_inputs_of_caught_failures_give_way(tmp_path, call):
-    script = f"""
-        import numpy as np, tessel
-
-        @tessel.task
-        def simulate(number):
-            return np.full(250_000, number)
-
-        @tessel.task
-        def fit(field):
-            raise ArithmeticError
-
-        @tessel.task
-        def blend(fitted, field):
-            pass
-
-        failures = 0
-        for number in range(40):
-            field = simulate(number)
-            result = {call}
-            try:
-                tessel.sync(result)
-            except ArithmeticError:
-                failures += 1
-        print(failures)
-    """
-    write_files(folder := tmp_path / "work", {"script.py": script})
-    with running_cluster(tmp_path / "cluster", 2, 1, ["--store-size", "48MB"]) as cluster:
-        run = cluster.runner.run(folder)
-    assert run.stdout == "40\n", str(run)
-
-
 def test_output_behind_a_failure_waits_outside_memory(cluster, tmp_path):
     script = """
         import tessel

@@ -77,3 +77,85 @@ def test_no_node_has_room_to_repair_what_an_update_builds_on(tmp_path):
         wait_until(lambda: not node_of(cluster, "node1")["alive"], "the node to be missed")
         (tmp_path / "go").touch()
         assert script.wait() == 1 and "disks are full (node2" in str(script), str(script)
+
+
+DRAWS = """
+import os, time, tessel
+
+GO = tessel.untracked("../go")
+
+@tessel.task
+def draw(megabytes=5):
+    return os.urandom(megabytes * 10**6)
+
+@tessel.task
+def start(state):
+    return state[:4]
+
+@tessel.task
+def upload(state):
+    os.stat(GO)
+"""
+NEEDED_BY_A_RESUME = {
+    "synced values": """
+for _ in range(8):
+    print(tessel.sync(draw())[:4])
+""",
+    "inputs of caught failures": """
+for _ in range(8):
+    print(tessel.sync(start(state := draw())))
+    try:
+        upload(state)
+    except OSError:
+        pass
+""",
+}
+
+
+@pytest.mark.parametrize("name", NEEDED_BY_A_RESUME)
+def test_what_a_resume_needs_does_not_give_way(name, tmp_path):
+    write_files(work := tmp_path / "work", {SCRIPT: DRAWS + NEEDED_BY_A_RESUME[name]})
+    with running_cluster(tmp_path / "cluster", 2, 1, ["--store-size", "24MB"]) as cluster:
+        first = cluster.runner.run(work)
+    assert first.status == 1 and first.stdout and "disks are full" in first.stderr, str(first)
+    (tmp_path / "go").touch()
+    with running_cluster(tmp_path / "cluster", 2, 1, ["--store-size", "1GB"]) as cluster:
+        second = cluster.runner.run(work)
+    assert second.status == 0 and second.stdout.startswith(first.stdout), str(second)
+
+
+def test_the_input_of_a_reader_that_may_prove_stale_does_not_give_way(tmp_path):
+    script = """
+@tessel.task
+def make(megabytes, out: tessel.WriteFile):
+    while megabytes == 7 and not os.path.exists(GO):
+        time.sleep(0.02)
+    with open(out, "wb") as file:
+        file.write(draw(megabytes))
+
+@tessel.task
+def size(path: tessel.ReadFile):
+    return os.path.getsize(path) // int(open("unit.txt").read())
+
+sizes = []
+for megabytes in 7, 5, 5, 0:
+    make(megabytes, "step.bin")
+    sizes.append(size("step.bin"))
+print(tessel.sync(sizes))
+"""
+    write_files(work := tmp_path / "work", {SCRIPT: DRAWS + script, "unit.txt": "1000000"})
+    with (
+        running_cluster(tmp_path / "cluster", 2, 2, ["--store-size", "16MB"]) as cluster,
+        cluster.runner.start(work) as first,
+    ):
+
+        def are_stored():
+            return sum(job["stored_bytes"] for job in cluster.status()["jobs"]) >= 20 * 10**6
+
+        first.wait_for(are_stored, "two later versions")
+        (tmp_path / "go").touch()
+        assert first.wait() == 1 and "disks are full" in first.stderr, str(first)
+    write_files(work, {"unit.txt": "100000"})
+    with running_cluster(tmp_path / "cluster", 2, 2, ["--store-size", "1GB"]) as cluster:
+        second = cluster.runner.run(work)
+    assert (second.status, second.stdout) == (0, "[70, 50, 50, 0]\n"), str(second)

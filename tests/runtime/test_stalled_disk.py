@@ -39,3 +39,10 @@ def test_only_a_wait_for_the_nodes_disk_is_free(
         assert asyncio.run(watch_for_ten_timeouts()) == times_out
     finally:
         thaw.set()
+
+
+def test_a_disk_that_is_only_slow_costs_a_task_just_its_time_on_a_core():
+    watch = Stopwatch(20)
+    for second in range(101):
+        watch.look(Sample(second, "D", second / 100, 0.0, is_hung=False))
+    assert watch.seconds == pytest.approx(1.0)

@@ -15,7 +15,7 @@ class Checker:
     def __init__(self, world):
         self._world = world
         self.data_destroyed = False  # Faults have taken every copy of something.
-        self.edited = self.syncs_exceed_disks = False
+        self.edited = False
         self.live = {}  # Extents by number, as the ledger has them.
         self._by_pack = defaultdict(dict)
         self._holders = defaultdict(set)  # Drives that have ever synced each extent.
@@ -279,7 +279,7 @@ class Checker:
             version = program.versions.get(name)
             assert version, "a result that another edit may want is freed while there is room"
             assert version in run.dropped, "the script can still name a freed version"
-            assert self.syncs_exceed_disks or version not in run.synced, "a resume would need it"
+            assert version not in run.synced, "a resume would need it"
             for ticket, call in program.calls.items():
                 is_done = program.names[ticket] in self._done
                 assert version not in call.inputs or is_done, "a reader still needs it"

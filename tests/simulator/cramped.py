@@ -89,7 +89,7 @@ def simulate_cramped(seed, shapes=(pile, pile, tables, tree)):
         for drive in world.drives.values():
             drive.capacity = _OUTPUTS_A_DISK * SIZE
         world.slow[str(seed % 3)] = seed % 2
-        script, world.checker.syncs_exceed_disks = _Script(), stream in shapes
+        script = _Script()
         last = world.random.choice(shapes)(script, world.random)
         world.program = Program([*script.steps, ("sync", last)], 10**9, varies=False)
         world.start_run()

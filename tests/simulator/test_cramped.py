@@ -28,10 +28,8 @@ def test_they_do_if_they_are_done_at_once(monkeypatch):
     assert not all(simulate_cramped(seed, [latecomers]).run.finished for seed in range(100))
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_synced_values_that_were_dropped_give_way_on_full_disks(seed):
-    run = simulate_cramped(seed, [stream]).run
-    assert run.finished, run.error
+def test_synced_values_that_fill_the_disks_stop_the_job_and_are_not_freed():
+    assert "if the script has synced it" in str(simulate_cramped(0, [stream]).run.error)
 
 
 def test_a_job_that_needs_more_than_the_disks_hold_is_told_which_line_took_the_room():

@@ -4,6 +4,7 @@
  * A script may hold millions, and each full collection would visit them all.
  */
 #include <Python.h>
+#include <opcode.h>
 #include <structmember.h>
 
 typedef struct {
@@ -12,7 +13,7 @@ typedef struct {
 } Fields;
 
 static PyTypeObject FieldsType;
-static PyObject *PENDING, *drop;
+static PyObject *PENDING, *drop, *unwind;
 
 static PyObject *make(PyTypeObject *cls, PyObject *version) {
     Fields *self = (Fields *)cls->tp_alloc(cls, 0);
@@ -88,11 +89,38 @@ static PyObject *on_drop(PyObject *module, PyObject *function) {
     Py_RETURN_NONE;
 }
 
+static PyObject *on_unwind(PyObject *module, PyObject *function) {
+    Py_XSETREF(unwind, Py_NewRef(function));
+    Py_RETURN_NONE;
+}
+
+/* A handler lets go of its exception's frames as it ends, or two steps on, as it clears its name. */
+static int is_handler_ending(void) {
+    PyFrameObject *frame = PyEval_GetFrame();
+    if (frame == NULL) {
+        return 0;
+    }
+    PyCodeObject *code = PyFrame_GetCode(frame);
+    PyObject *bytes = PyCode_GetCode(code);
+    Py_DECREF(code);
+    if (bytes == NULL) {
+        PyErr_Clear();
+        return 1;
+    }
+    const unsigned char *steps = (unsigned char *)PyBytes_AS_STRING(bytes);
+    int at = PyFrame_GetLasti(frame);
+    int is_ending = (at >= 0 && steps[at] == POP_EXCEPT) ||
+                    (at >= 4 && steps[at - 4] == POP_EXCEPT && steps[at - 2] == LOAD_CONST);
+    Py_DECREF(bytes);
+    return is_ending;
+}
+
 static void finalize(Fields *self) {
     if (drop != NULL && PyObject_IsTrue(self->version) > 0) {
         PyObject *type, *error, *traceback;
         PyErr_Fetch(&type, &error, &traceback);
-        PyObject *result = PyObject_CallOneArg(drop, self->version);
+        int is_unwound = unwind != NULL && (type ? type != PyExc_GeneratorExit : is_handler_ending());
+        PyObject *result = PyObject_CallOneArg(is_unwound ? unwind : drop, self->version);
         if (result == NULL) {
             PyErr_WriteUnraisable(drop);
         }
@@ -148,6 +176,7 @@ static PyMethodDef functions[] = {
     {"pending_version", pending_version, METH_O},
     {"is_plain_data", is_plain_data, METH_VARARGS},
     {"on_drop", on_drop, METH_O},
+    {"on_unwind", on_unwind, METH_O},
     {NULL},
 };
 

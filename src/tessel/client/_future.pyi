@@ -21,3 +21,6 @@ def is_plain_data(item: object, with_text: bool, /) -> bool:
 
 def on_drop(function: Callable[[int], None] | None, /) -> None:
     """Have `function` called with the version of each future that dies with one."""
+
+def on_unwind(function: Callable[[int], None], /) -> None:
+    """Have this one called instead, for a future that an exception lets go of."""

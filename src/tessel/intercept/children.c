@@ -13,7 +13,7 @@
 #include <sys/wait.h>
 
 /* `tessel.protocol.template` has the same list. */
-static bool is_outside_signal(int number) {
+bool is_outside_signal(int number) {
     return number == SIGKILL || number == SIGTERM || number == SIGINT || number == SIGHUP ||
            number == SIGQUIT || number == SIGUSR1 || number == SIGUSR2;
 }

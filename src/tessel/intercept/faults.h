@@ -16,6 +16,7 @@ int age_canary(const char *path, int result); /* These two return `result`. */
 int age_canary_by_descriptor(int descriptor, int result);
 
 /* children.c */
+bool is_outside_signal(int number);
 int note_status(pid_t child, int status); /* Returns the status. */
 
 /* table.c */

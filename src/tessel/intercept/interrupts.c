@@ -1,9 +1,16 @@
-/* SIGINT from outside kills a worker, as SIGTERM does. Only a task's own is a KeyboardInterrupt. */
+/* Signals from outside, which must never pass for a task's own doing.
+ *
+ * SIGINT kills a worker, as SIGTERM does. Only a task's own is a KeyboardInterrupt. If a task or its
+ * program handles such a signal, it may stop early and seem to succeed, so the attempt is void.
+ */
 #include "view.h"
+
+#include "faults.h"
 
 #include <signal.h>
 
 static void (*pythons)(int);
+static struct sigaction screened[NSIG]; /* What `on_signal` stands in front of. */
 
 static void on_interrupt(int number, siginfo_t *info, void *context) {
     int error = errno;
@@ -16,12 +23,88 @@ static void on_interrupt(int number, siginfo_t *info, void *context) {
     errno = error;
 }
 
-/* Stands in front of the present handler, unless it does so already. */
+/* The kernel sends these only for a terminal, which the task must then have made. */
+static bool is_tasks_own(int number, const siginfo_t *info) {
+    pid_t sender = info->si_pid;
+    return (info->si_code != SI_USER && info->si_code != SI_QUEUE) || was_sent(getpid(), number) ||
+           (sender && (sender == getppid() || getpgid(sender) == getpgrp()));
+}
+
+static void on_signal(int number, siginfo_t *info, void *context) {
+    int error = errno;
+    if (!is_tasks_own(number, info))
+        add_state(LOST_PROGRAM);
+    errno = error;
+    if (screened[number].sa_flags & SA_SIGINFO)
+        screened[number].sa_sigaction(number, info, context);
+    else
+        screened[number].sa_handler(number);
+}
+
+static void screen(int number) {
+    struct sigaction action;
+    if (!is_outside_signal(number) || NEXT(sigaction)(number, NULL, &action) ||
+        action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN ||
+        action.sa_sigaction == on_signal || !is_viewing())
+        return;
+    screened[number] = action;
+    action.sa_sigaction = on_signal;
+    action.sa_flags |= SA_SIGINFO;
+    NEXT(sigaction)(number, &action, NULL);
+}
+
+int sigaction(int number, const struct sigaction *action, struct sigaction *old) {
+    if (NEXT(sigaction)(number, action, old))
+        return -1;
+    if (old && old->sa_sigaction == on_signal)
+        *old = screened[number];
+    if (action)
+        screen(number);
+    return 0;
+}
+
+static sighandler_t after_change(int number, sighandler_t old) {
+    if ((void *)old == (void *)on_signal)
+        old = screened[number].sa_handler;
+    if (old != SIG_ERR)
+        screen(number);
+    return old;
+}
+
+sighandler_t signal(int number, sighandler_t handler) {
+    return after_change(number, NEXT(signal)(number, handler));
+}
+
+/* This is `signal` in a program that was compiled as strict C. */
+sighandler_t sysv_signal(int number, sighandler_t handler) {
+    return after_change(number, NEXT(sysv_signal)(number, handler));
+}
+ALIAS(__sysv_signal, sysv_signal);
+
+int raise(int number) {
+    if (is_outside_signal(number) && is_viewing())
+        note_sent(getpid(), getppid(), number);
+    return NEXT(raise)(number);
+}
+
+/* They may first be called in a signal handler, where nothing can be looked up. */
+__attribute__((constructor)) static void prepare_for_signals(void) {
+    int error = errno;
+    sigaction(0, NULL, NULL);
+    signal(0, SIG_DFL);
+    screen(SIGKILL);
+    raise(0);
+    errno = error;
+}
+
+/* Stands in front of the present handlers, unless it does so already. */
 void tessel_screen_interrupts(void) {
     struct sigaction action;
+    for (int number = 1; number < NSIG; number++)
+        screen(number);
     sigaction(SIGINT, NULL, &action);
     if (action.sa_flags & SA_SIGINFO || action.sa_handler == SIG_DFL ||
-        action.sa_handler == SIG_IGN || action.sa_sigaction == on_interrupt)
+        action.sa_handler == SIG_IGN)
         return;
     pythons = action.sa_handler;
     action.sa_sigaction = on_interrupt;

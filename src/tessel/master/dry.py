@@ -123,7 +123,7 @@ class DryMaster:
                 self._behind, self._reports_wait = behind, False
             case script.Redo(request):
                 forecaster.redo(message)
-                self._reports_wait = True
+                self._reports_wait, self._progress = True, script.Progress(0, [], 0)
                 send(script.Answer(request))
             case script.End(request, _, left):
                 self._wanted += [version for version, _ in left]

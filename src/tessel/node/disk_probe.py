@@ -5,19 +5,17 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
-_STALLED_SECONDS = 0.25
-
 
 class DiskProbe:
     def __init__(self, folder: Path) -> None:
-        self._folder, self._began = folder, 0.0
+        self._folder = folder
         self._thread: threading.Thread | None = None
 
-    def is_stalled(self, now: float) -> bool:
-        """Whether a small write is overdue. If none is under way, begin one."""
+    def is_stalled(self) -> bool:
+        """Whether a small write has been under way since the last look. If not, begin one."""
         if self._thread and self._thread.is_alive():
-            return now - self._began > _STALLED_SECONDS
-        self._began, self._thread = now, threading.Thread(target=self._write, daemon=True)
+            return True
+        self._thread = threading.Thread(target=self._write, daemon=True)
         with suppress(RuntimeError):  # No thread is to be had.
             self._thread.start()
         return False

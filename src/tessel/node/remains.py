@@ -21,7 +21,7 @@ from tessel.node.tails import open_stream
 from tessel.protocol.peeks import DIRECT, PRINTED
 
 _PRINTED_NAME = "standard-output.txt"
-#: A file may take this much of the room that is left, so no number of them fills the disk.
+#: All such folders together may take this much of the room that the disk would have without them.
 _SHARE_OF_ROOM = 0.25
 
 
@@ -43,39 +43,50 @@ def end_task(pid: int, worker: Path) -> bytes:
     return printed
 
 
-def keep(worker: Path, task: str, printed: bytes) -> str:
-    """Move a dead worker's files away. Return what to add to its task's error."""
+def keep(worker: Path, task: str, printed: bytes) -> tuple[Path | None, str]:
+    """Move a dead worker's files away. Return their folder, and what to add to its task's error."""
     try:
         files = _own_files(worker / "files")
         if not (files or printed):
-            return ""
+            return None, ""
         (killed := home() / "killed").mkdir(mode=0o700, parents=True, exist_ok=True)
+        taken = _size_of(killed)
+        room = _SHARE_OF_ROOM * (shutil.disk_usage(killed).free + taken) - taken
         label = re.sub(r"\W+", "-", task, flags=re.ASCII)[-40:].strip("-")
         kept = Path(tempfile.mkdtemp(prefix=time.strftime(f"%Y%m%d-%H%M%S-{label}-"), dir=killed))
         if printed:
             (kept / _PRINTED_NAME).write_bytes(printed)
-    except OSError as error:
-        return f". Its files could not be kept: {error}"
+    except (OSError, RuntimeError) as error:  # An account may have no home.
+        return None, f". Its files could not be kept: {error}"
     top = os.path.commonpath([file.parent for file in files] or [worker])
-    left = sum(not _move(file, kept / file.relative_to(top)) for file in files)
+    left = 0
+    for file, size in files.items():
+        room -= size
+        left += room < 0 or not _move(file, kept / file.relative_to(top))
     lack = f", but for {left} that did not fit" if left else ""
-    return f". Its files are kept in {kept} on {socket.gethostname()}{lack}"
+    return kept, f". Its files are kept in {kept} on {socket.gethostname()}{lack}"
 
 
-def _own_files(root: Path) -> list[Path]:
-    """Smallest first. One that has a name elsewhere too is an input, lent by the node's store."""
+def _size_of(root: Path) -> int:
+    size = 0
+    for folder, _, names in os.walk(root):
+        with suppress(OSError):  # It is being removed.
+            size += sum(Path(folder, name).lstat().st_size for name in names)
+    return size
+
+
+def _own_files(root: Path) -> dict[Path, int]:
+    """With sizes, smallest first. One that has a name elsewhere too is an input from the store."""
     paths = (Path(folder, name) for folder, _, names in os.walk(root) for name in names)
     found = {path: status for path in paths if S_ISREG((status := path.lstat()).st_mode)}
     names = Counter(status.st_ino for status in found.values())
     own = [path for path, status in found.items() if names[status.st_ino] >= status.st_nlink]
-    return sorted(own, key=lambda path: found[path].st_size)
+    return dict(sorted(((path, found[path].st_size) for path in own), key=lambda pair: pair[1]))
 
 
 def _move(file: Path, place: Path) -> bool:
     try:
         place.parent.mkdir(parents=True, exist_ok=True)
-        if file.stat().st_size > _SHARE_OF_ROOM * shutil.disk_usage(place.parent).free:
-            return False
         shutil.move(file, place)
     except OSError:
         return False

@@ -1,5 +1,5 @@
 #: Hangs, crashes, stopped jobs and slowness
-#: The inputs of tasks whose errors you caught stay on the nodes until the job ends, or the disks run low.
+#: The inputs of tasks whose errors you caught stay on the nodes until the job ends, since a resume may try them again.
 #: Shows: FAULT: the nodes store \d+ MiB
 # No fault. A script catches each member's exception and moves on, and keeps no value. Right: the members' inputs,
 # which nothing can name any more, are freed. The fault: they all stay on the nodes until the job ends.

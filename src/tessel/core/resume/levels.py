@@ -18,6 +18,8 @@ MENDED = {
     " object's pickle leaves out",
     3: "libraries' caches, cached properties, objects and NaNs that arguments share, and variables"
     " that programs read",
+    4: "tasks that a signal stopped early, state that only some calls read in a model or a cache,"
+    " updates of accumulators, changes to libraries' objects, and what tasks find in files",
 }
 
 

@@ -198,7 +198,7 @@ class Leftovers:
 
 
 def _wait_note(site: Site) -> str:
-    return f"leftovers.wait {site.name}"
+    return f"leftovers.wait {site.key}"
 
 
 def _expect_seeding(site: Site, name: str, is_certain: bool) -> str:

@@ -12,6 +12,8 @@ from collections.abc import Callable, Iterator
 from types import CodeType
 from typing import Any, TypeVar
 
+import xxhash
+
 from tessel.usercode.gating.syntax import children, statements, walk
 from tessel.values import hooks
 from tessel.values.modules import is_user_file
@@ -64,6 +66,12 @@ def _tests_identity(tree: ast.Module) -> bool:
 
 def text_of(file: str) -> str:
     return texts.get(file) or "".join(linecache.getlines(file))
+
+
+def edition(file: str) -> str:
+    """Return a digest of this file, and of all the user's code that has been loaded."""
+    whole = "\0".join(sorted({text_of(file), *texts.values()}))
+    return xxhash.xxh3_64_hexdigest(whole.encode(errors="surrogatepass"))
 
 
 def is_users(file: str) -> bool:
