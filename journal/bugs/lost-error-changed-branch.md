@@ -6,8 +6,8 @@
 
 **Cause.** A failure whose error was out of reach for 60 s was tried again, with a notice.
 
-**Fix.** The job stops, and changes nothing. Only if the nodes are back without the error is the failure revoked, and that run
-stops too.
+**Fix.** The job stops, and changes nothing. Only if the nodes are back without the error is the task tried again. Unless it
+fails as before, that run stops too.
 
 **Cost.** If those nodes never return, the way on is an edit of the task, or `--fresh`.
 

@@ -195,7 +195,8 @@ def test_a_finished_jobs_failure_is_tried_again_under_reuse(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("catch", ["at the call", "at a sync of a reader"])
-def test_a_failure_whose_copies_are_all_lost_is_tried_again(catch, tmp_path):
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_failure_whose_copies_are_all_lost_is_tried_again(is_mended, catch, tmp_path):
     source = CATCHES[catch].replace("grid(9000)", "0") + "\n    pause()"
     with running_cluster(tmp_path / "cluster", 2, 1) as cluster:
         job = job_with(source, cluster, tmp_path)
@@ -204,8 +205,10 @@ def test_a_failure_whose_copies_are_all_lost_is_tried_again(catch, tmp_path):
         for node in "node0", "node1":
             shutil.rmtree(cluster.folder / "data" / node)
         cluster.up()
-        stopped, ran = job.run()
-        assert stopped.status == 1 and "tried anew" in stopped.stderr and not ran, str(stopped)
+        if is_mended:
+            (job.control / "down").unlink()
+            stopped = job.run()[0]
+            assert stopped.status == 1 and "tried anew" in stopped.stderr, str(stopped)
         outcome, ran = job.run()
     assert outcome.status == 0 and ran["download"] == outcome.stdout.count("asking"), str(outcome)
 
