@@ -90,8 +90,8 @@ def branch_of(node, person):
     """Return the node's process for an account."""
 
     def found():
-        children = psutil.Process(node["pid"]).children()
-        return [child for child in children if child.uids().real == person.uid]
+        wardens = psutil.Process(node["pid"]).children()
+        return [c for one in wardens for c in one.children() if c.uids().real == person.uid]
 
     return wait_until(found, "a branch")[0]
 

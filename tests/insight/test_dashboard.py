@@ -118,6 +118,14 @@ def test_data_needs_the_token_and_a_token_file_keeps_it(tmp_path):
         assert "must hold one token" in refused.stderr
 
 
+@pytest.mark.parametrize("mode", [0o644, 0o620])
+def test_a_token_file_that_others_can_use_is_refused(tmp_path, mode):
+    (file := tmp_path / "token").write_text("t" * 32)
+    file.chmod(mode)
+    with Command([TESSEL, "dashboard", "--token-file", file]) as refused:
+        assert refused.wait() == 1 and "other users can" in refused.stderr, str(refused)
+
+
 def test_metrics_follow_an_embedded_job(tmp_path):
     write_files(tmp_path, {"script.py": SCRIPT})
     with EMBEDDED.start(tmp_path, options=["--job", NAME]), dashboard() as served:

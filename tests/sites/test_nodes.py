@@ -11,7 +11,7 @@ import pytest
 from tests.cluster.heads import is_alive
 from tests.sites.test_resources import FOUR, WAYS, write
 from tests.support.cases import with_imports
-from tests.support.commands import wait_until
+from tests.support.commands import tessel, wait_until
 from tests.support.machines import MPI_SETTINGS, Machines, require_machines
 from tests.support.scripts import SCRIPT, assert_same, run_with_oracle
 
@@ -236,3 +236,29 @@ def test_whole_nodes_are_neither_shared_nor_starved(cluster, tmp_path):
         wide = json.loads(one.finish().stdout) + json.loads(other.finish().stdout)
         spans = wide + json.loads(small.finish().stdout)
     assert [sum(a < end and start < b for a, b in spans) for start, end in wide] == [1] * 8
+
+
+def test_all_ranks_have_the_scripts_umask_and_limits(machines, tmp_path):
+    source = """
+    import resource
+    os.umask(0o077)
+    resource.setrlimit(resource.RLIMIT_STACK, (2**26, resource.getrlimit(resource.RLIMIT_STACK)[1]))
+    print(*task(nodes=2)(ranks)(2, "echo $(umask):$(ulimit -s)"))
+    """
+    machines.start("a", "b")
+    write(tmp_path / "work", RANKS + source)
+    outcome = machines.cluster.runner.run(tmp_path / "work", env=MPI_SETTINGS)
+    assert outcome.stdout == "0077:65536 0077:65536\n", str(outcome)
+
+
+def test_a_cancelled_call_on_one_node_leaves_no_rank(cluster, tmp_path):
+    require_machines()
+    source = """
+    sync(task(cores=2)(ranks)(2, f"touch {here}/rank-$$; exec sleep 600"))
+    """
+    write(tmp_path, RANKS + source)
+    with cluster.runner.start(tmp_path, env=MPI_SETTINGS) as running:
+        running.wait_for(lambda: len([*tmp_path.glob("meeting/rank-*")]) == 2, "both ranks")
+        ranks = [psutil.Process(int(file.name[5:])) for file in tmp_path.glob("meeting/rank-*")]
+        tessel("cancel", "--cluster", cluster.folder, tmp_path / SCRIPT)
+        wait_until(lambda: not any(map(is_alive, ranks)), "the ranks to end")

@@ -15,7 +15,7 @@ from tessel.cli.survey import ask_any_head, ask_heads
 from tessel.launch.accounts import find_entry
 from tessel.net.cluster import Cluster
 from tessel.protocol.accounts import Account, Admission
-from tessel.protocol.heads import Admit, Admitted, ListAdmitted, Overview, Survey
+from tessel.protocol.heads import Admit, Admitted, ListAdmitted, NodeView, Overview, Survey
 from tessel.protocol.wording import some_of
 from tessel.system.errors import ClusterError
 
@@ -83,7 +83,23 @@ def revoke(user: str, directory: Path) -> None:
     for old in known:
         if not old.is_revoked:
             _replace(cluster, old.account, old, is_revoked=True)
-    print(f"Revoked the credential of {known[0].account.user}.")
+    name = known[0].account.user
+    print(f"Revoked the credential of {name}.")
+    views = _node_views(cluster)
+    away = {node.name for node in cluster.settings().nodes} | {
+        v.presence.member.name for v in views
+    }
+    if away := away - {view.presence.member.name for view in views if view.alive}:
+        print(
+            f"Out of reach: {some_of(sorted(away))}. Any tasks of {name} there end on their return."
+        )
+    owners = {view.presence.uid for view in views}
+    if any(one.account.ids is None or one.account.ids[0] in owners for one in known):
+        print(
+            f"{name}'s tasks ran as the nodes' account, so {name} may have copied the cluster's key"
+            " or that account's other secrets, and those still work. To be sure, make a new"
+            " cluster in place of this one, and replace those secrets."
+        )
 
 
 @command(options.CLUSTER)
@@ -149,9 +165,13 @@ def _check_distinct(account: Account, known: list[Admission]) -> None:
             raise ClusterError(f"this cluster cannot tell {account.user} from {other.account.user}")
 
 
-def _check_nodes(cluster: Cluster, user: str, uid: int) -> None:
+def _node_views(cluster: Cluster) -> list[NodeView]:
     answers = ask_heads(cluster, Survey(nodes=True)).values()
-    views = [view for one in answers if isinstance(one, Overview) for view in one.nodes]
+    return [view for one in answers if isinstance(one, Overview) for view in one.nodes]
+
+
+def _check_nodes(cluster: Cluster, user: str, uid: int) -> None:
+    views = _node_views(cluster)
     unable = {v.presence.member.name for v in views if v.alive and v.presence.uid not in (0, uid)}
     if unable:
         raise ClusterError(

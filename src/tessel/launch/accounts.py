@@ -27,6 +27,14 @@ _HANDED_DOWN = re.compile(
     r"|SLURM_(?!JWT).*"
 )
 _KEYCTL, _JOIN_SESSION_KEYRING = {"x86_64": 250, "aarch64": 219}, 1
+_WARDEN = "tessel.launch.warden"
+
+
+class Errand(msgspec.Struct):
+    account: Account  #: With no ids if the process is to stay ours.
+    module: str
+    words: list[str]
+    descriptors: list[int]  #: The credential's comes first.
 
 
 def find_entry(user: str | int) -> pwd.struct_passwd | None:
@@ -57,29 +65,41 @@ def start_as(
 ) -> "subprocess.Popen[bytes]":
     """From the main thread: run a module that calls `begin_as_account`. Its output is piped.
 
-    One that runs no tasks stays our own account, unless that is root.
+    One that runs tasks is behind a warden, and that is returned. One that runs none stays our own
+    account, unless that is root.
     """
     ids = _other_ids(admission.account) if runs_tasks or not os.geteuid() else None
-    python = [sys.executable, "-P", "-m", module]
-    options = _becoming(admission.account.user, *ids) if ids else {}
     settings = msgspec.json.encode(cluster.settings_for(admission, are_heads_fixed=True))
+    streams: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
     with private_memory_file(settings) as credential:
         if ids:
             os.fchown(credential.fileno(), *ids)
-        try:
-            return subprocess.Popen(
-                [*python, str(os.getpid()), str(credential.fileno()), *words],
-                pass_fds=[credential.fileno(), *descriptors],
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.STDOUT,
-                start_new_session=True,  # Away from the owner's terminal.
-                **options,
-            )
-        except PermissionError:
-            raise ClusterError(
-                f"the account may not run {sys.executable}; install Tessel where all can read it"
-            ) from None
+        files = [credential.fileno(), *descriptors]
+        errand = Errand(Account(admission.account.user, ids), module, list(words), files)
+        if not runs_tasks:
+            return start_errand(errand, **streams)
+        return _start(_WARDEN, [msgspec.json.encode(errand).decode()], files, streams)
+
+
+def start_errand(errand: Errand, **options: Any) -> "subprocess.Popen[bytes]":
+    if errand.account.ids:
+        options |= _becoming(errand.account, errand.account.ids[0])
+    words = [str(errand.descriptors[0]), *errand.words]
+    try:
+        return _start(errand.module, words, errand.descriptors, options)
+    except PermissionError:
+        raise ClusterError(
+            f"the account may not run {sys.executable}; install Tessel where all can read it"
+        ) from None
+
+
+def groups_of(account: Account) -> tuple[int, list[int]] | None:
+    """Return the primary group and the others that it has now. A directory service may be slow."""
+    if account.ids is None:
+        return None
+    if entry := find_entry(account.ids[0]):
+        return entry.pw_gid, sorted(os.getgrouplist(entry.pw_name, entry.pw_gid))
+    return account.ids[1], []
 
 
 def begin_as_account() -> tuple[Cluster, list[str]]:
@@ -90,6 +110,18 @@ def begin_as_account() -> tuple[Cluster, list[str]]:
         if not os.access(os.environ.get(name, ""), os.W_OK | os.X_OK):
             os.environ.pop(name, None)
     return Cluster(Path(f"/proc/self/fd/{credential}")), words
+
+
+def _start(
+    module: str, words: list[str], descriptors: list[int], options: dict[str, Any]
+) -> "subprocess.Popen[bytes]":
+    return subprocess.Popen(
+        [sys.executable, "-P", "-m", module, str(os.getpid()), *words],
+        pass_fds=descriptors,
+        stdin=subprocess.DEVNULL,
+        start_new_session=True,  # Away from the owner's terminal.
+        **options,
+    )
 
 
 def _other_ids(account: Account) -> tuple[int, int] | None:
@@ -108,14 +140,14 @@ def _other_ids(account: Account) -> tuple[int, int] | None:
     return account.ids
 
 
-def _becoming(user: str, uid: int, gid: int) -> dict[str, Any]:
-    entry = find_entry(uid)
+def _becoming(account: Account, uid: int) -> dict[str, Any]:
+    user, entry, groups = account.user, find_entry(uid), groups_of(account)
+    assert groups is not None
     environment = {name: text for name, text in os.environ.items() if _HANDED_DOWN.fullmatch(name)}
     environment |= {"USER": user, "LOGNAME": user, "HOME": entry.pw_dir if entry else "/"}
     environment["PYTHONNOUSERSITE"] = "1"  # Or one that was revoked could still run code.
-    groups = os.getgrouplist(user, gid) if entry else []
     # A process keeps its session's keyring, with the owner's tickets, whatever its account.
     keyctl = partial(ctypes.CDLL(None).syscall, _KEYCTL[os.uname().machine])
     leave_keyring = partial(keyctl, _JOIN_SESSION_KEYRING, None)
-    ids = {"user": uid, "group": gid, "extra_groups": groups}
+    ids = {"user": uid, "group": groups[0], "extra_groups": groups[1]}
     return ids | {"env": environment, "cwd": "/", "preexec_fn": leave_keyring}

@@ -13,10 +13,11 @@ from contextlib import suppress
 
 import msgspec
 
-from tessel.launch.accounts import make_folder_for, start_as
+from tessel.launch.accounts import groups_of, make_folder_for, start_as
 from tessel.net.background import spawn
 from tessel.net.cluster import Cluster
 from tessel.net.connection import Connection, Unwelcome, adopt
+from tessel.node.admissions import LatestAdmissions
 from tessel.node.cores import Cores
 from tessel.node.directory import DataDirectory
 from tessel.node.shared_cores import LentCores
@@ -44,10 +45,12 @@ class _Process:
     ) -> None:
         self.report: wire.Report | None = None
         self.last_words = ""
+        self.groups = groups_of(admission.account)
         self.idle_ticks = self.silent_ticks = 0
         self.lent = LentCores(cores, admission.account.user, self.send)
         self._account, self._has_local = admission.account, assignment.local is not None
         self._line: Connection | None = None
+        self._is_ending = False
         line, their_line = socket.socketpair()
         self._door, their_door = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with their_line, their_door:
@@ -66,7 +69,13 @@ class _Process:
     def may_have_local_copies(self) -> bool:
         return self._has_local and self.report is not None and self.idle_ticks <= _IDLE_TICKS
 
+    def end(self) -> None:
+        self._is_ending = True
+        self.child.terminate()
+
     def give(self, connection: socket.socket) -> None:
+        if self._is_ending:
+            return
         self.idle_ticks = 0
         with suppress(OSError):  # The peer dials again.
             socket.send_fds(self._door, [b"."], [connection.fileno()])
@@ -89,7 +98,7 @@ class _Process:
 
     def _on_close(self) -> None:
         if self.report:  # Otherwise it could not start, and is about to say why.
-            self.child.kill()
+            self.end()
 
     def _on_message(self, message: wire.FromBranch) -> None:
         if self._door.fileno() < 0:
@@ -136,19 +145,26 @@ class Branches:
         self._directory, self._cores = directory, cores
         self._all: dict[str, _Branch] = {}  # By the account's tag.
         self._unopened = directory.stored_accounts()  # Until their branches say what they hold.
+        self._latest = LatestAdmissions(directory.path / "accounts" / "admissions.json")
         self._ticks = self._losses = 0
 
-    def on_admissions(self, admissions: list[Admission]) -> None:
-        """One head may be behind another."""
-        for admission in admissions:
+    def on_admissions(self, admissions: list[Admission]) -> list[Admission]:
+        """Return the later ones that this head lacks. It may be behind, or have old records."""
+        latest = self._latest.merge(admissions)
+        for admission in latest:
             branch = self._all.setdefault(admission.account.tag, _Branch(admission))
             if admission.serial > branch.admission.serial:
                 branch.admission = admission
                 if branch.process:
-                    branch.process.child.kill()
+                    branch.process.end()
+        return [one for one, heard in zip(latest, admissions, strict=True) if one != heard]
 
     async def on_card(self, card: bytes, connection: socket.socket) -> None:
         branch = self._all.get(tag_on(card))
+        if branch and card == branch.admission.card and (process := branch.process):
+            groups = await asyncio.to_thread(groups_of, branch.admission.account)
+            if groups != process.groups:
+                process.end()
         if branch is None or card > branch.admission.card:
             return  # The heads have yet to tell us, and the peer dials again.
         if card != branch.admission.card:
@@ -214,7 +230,7 @@ class Branches:
         process.silent_ticks += 1
         process.idle_ticks = 0 if branch.report.jobs else process.idle_ticks + 1
         if process.silent_ticks > _SILENT_TICKS or process.idle_ticks > _IDLE_TICKS:
-            process.child.kill()
+            process.end()
         shares, are_wanted = process.lent.shares(), self._cores.are_wanted
         process.send(wire.Standing(shares, are_wanted, others, directory.last_room.most_stored))
 

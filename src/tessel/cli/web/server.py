@@ -137,11 +137,27 @@ def _tls(host: str, token_file: Path | None) -> ssl.SSLContext:
         folder = Path(f"{token_file}.tls" if token_file else passing)
         if not (folder / KEY).exists():
             make_certificates(folder, [host or LOOPBACK, socket.gethostname()])
+        _read_secret(folder / KEY)
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         context.load_cert_chain(folder / CERTIFICATE, folder / KEY)
         digest = hashlib.sha256(ssl.PEM_cert_to_DER_cert((folder / CERTIFICATE).read_text()))
     print(f"tessel: the certificate's SHA-256 is {digest.hexdigest()}", file=sys.stderr)
     return context
+
+
+def _read_secret(path: Path) -> str:
+    with path.open(errors="replace") as file:
+        status = os.fstat(file.fileno())
+        if status.st_uid not in (0, os.geteuid()):
+            raise ClusterError(
+                f"{path} belongs to account {status.st_uid}; name a file of your own"
+            )
+        if status.st_mode & 0o026:  # A group may be let in on purpose, for Prometheus.
+            raise ClusterError(
+                f"other users can read or change {path}; remove it to get a new one, or run"
+                f" `chmod go= {path}`"
+            )
+        return file.read()
 
 
 def _token(file: Path | None) -> str:
@@ -152,7 +168,7 @@ def _token(file: Path | None) -> str:
         descriptor = os.open(file, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
         with open(descriptor, "w") as new:
             new.write(token + "\n")
-    token = file.read_text(errors="replace").strip()
+    token = _read_secret(file).strip()
     if not re.fullmatch(rf"[\w.~+/=-]{{{_MIN_TOKEN_CHARACTERS},}}", token, re.ASCII):
         raise ClusterError(
             f"{file} must hold one token of {_MIN_TOKEN_CHARACTERS} or more letters and digits;"

@@ -2,58 +2,57 @@
 
 import contextlib
 import os
+import resource
 import signal
 import socket
 import subprocess
 import threading
 from concurrent.futures import Future
 from functools import partial
-from multiprocessing import AuthenticationError
-from multiprocessing.connection import Connection, answer_challenge, deliver_challenge
 from pathlib import Path
+from typing import Any
 
+from tessel.net.certificates import make_lone_certificate
 from tessel.protocol.framing import Channel
 from tessel.protocol.template import Assist
 from tessel.protocol.work import Contact, Listening, Work
 from tessel.system import devices
 from tessel.worker.files.table import Table
 from tessel.worker.ranks import traces
-from tessel.worker.ranks.links import Link, Threads, ask_all, receive, send
+from tessel.worker.ranks.lines import Line
+from tessel.worker.ranks.links import Link, Threads, ask_all
 from tessel.worker.ranks.replica import Replica
 
 
 def serve(node: socket.socket, role: Assist, folder: Path) -> None:
     with contextlib.suppress(EOFError, ConnectionError):
-        connection = _await_leader(node, role.host)
-        send(connection, socket.gethostname(), role.devices)
-        while (order := receive(connection))[0] == "look":
-            send(connection, _is_visible(order[1]))
+        line = _await_leader(node, role.host)
+        line.send(socket.gethostname(), role.devices)
+        while (order := line.receive())[0] == "look":
+            line.send(_is_visible(order[1]))
         _, root, memory, seen = order
         traces.make_folder(memory, folder)
         with contextlib.suppress(FileExistsError):  # Open MPI's daemons insist on finding it.
             os.symlink(Path(root).with_name("agent"), f"{memory}/agent")
         shown = {} if seen is None else devices.showing(os.environ, seen)
-        _follow(Link(connection), Table(root), shown)
+        _follow(Link(line), Table(root), shown)
     _end()
 
 
-def _await_leader(node: socket.socket, host: str) -> Connection:
-    key, leader = os.urandom(32), Future[Connection]()
+def _await_leader(node: socket.socket, host: str) -> Line:
+    key, leader = make_lone_certificate("ranks").encode(), Future[Line]()
     server = socket.create_server((host, 0), family=socket.getaddrinfo(host, 0)[0][0])
 
-    def admit(connection: Connection) -> None:
-        with contextlib.suppress(AuthenticationError, EOFError, OSError):
-            deliver_challenge(connection, key)
-            answer_challenge(connection, key)
-            leader.set_result(connection)
+    def admit(sock: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            leader.set_result(Line(sock, key, is_server=True))
             server.shutdown(socket.SHUT_RDWR)
 
     Channel(node, Work).send(Listening(Contact(server.getsockname()[:2], key)))
     with server:
         while not leader.done():  # A stranger's connection must not keep the leader's waiting.
             with contextlib.suppress(OSError):
-                connection = Connection(server.accept()[0].detach())
-                threading.Thread(target=admit, args=[connection], daemon=True).start()
+                threading.Thread(target=admit, args=[server.accept()[0]], daemon=True).start()
     return leader.result()
 
 
@@ -65,12 +64,16 @@ def _is_visible(folder: str) -> bool:
 
 
 def _follow(hub: Link, table: Table, shown: dict[str, str]) -> None:
-    def run(command: str, environment: dict[str, str], directory: str) -> int:
+    def run(command: str, environment: dict[str, str], directory: str, *settings: Any) -> int:
         own = {"HOSTNAME": socket.gethostname()} if "HOSTNAME" in environment else {}
         table.__exit__()  # Programs join the view only if the thread that starts them is in it.
         try:
             return subprocess.call(
-                command, shell=True, env=environment | own | shown, cwd=directory
+                command,
+                shell=True,
+                env=environment | own | shown,
+                cwd=directory,
+                preexec_fn=partial(_inherit, *settings),
             )
         finally:
             table.__enter__()
@@ -81,6 +84,19 @@ def _follow(hub: Link, table: Table, shown: dict[str, str]) -> None:
     threads.start(replica.send_changes, partial(ask_all, [hub], "merge"))
     methods = {each.__name__: each for each in (replica.become, replica.merge, replica.export, run)}
     threads.run(hub.serve, threads, methods)
+
+
+def _inherit(umask: int, limits: dict[int, int], priority: int, ignored: list[int]) -> None:
+    """Become as a child of the launcher would be, as far as this node's hard limits allow."""
+    os.umask(umask)
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, priority)
+    for number in ignored:
+        signal.signal(number, signal.SIG_IGN)
+    for kind, soft in limits.items():
+        hard = resource.getrlimit(kind)[1]
+        fits = hard == resource.RLIM_INFINITY or 0 <= soft <= hard
+        resource.setrlimit(kind, (soft if fits else hard, hard))
 
 
 def _end() -> None:

@@ -14,13 +14,14 @@ from multiprocessing.connection import Connection
 from stat import S_ISREG
 
 from tessel.worker.files.view import View
+from tessel.worker.ranks.lines import Line
 from tessel.worker.ranks.links import Link, Threads, ask_all
 from tessel.worker.ranks.replica import Replica
 
 
 class Hub:
-    def __init__(self, view: View, machines: dict[str, Connection], leader: int) -> None:
-        self._links = {name: Link(connection) for name, connection in machines.items()}
+    def __init__(self, view: View, machines: dict[str, Line], leader: int) -> None:
+        self._links = {name: Link(line) for name, line in machines.items()}
         self._root, self._replica, self._leader = view.root, Replica(view.table), leader
         self._threads = Threads(view.table, self._give_up)
         self._is_shared, self._sharing = False, threading.Lock()

@@ -9,7 +9,7 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from functools import partial
-from multiprocessing.connection import Connection, Pipe, answer_challenge, deliver_challenge
+from multiprocessing.connection import Pipe
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,7 +24,7 @@ from tessel.worker.files.view import View
 from tessel.worker.process import Worker
 from tessel.worker.ranks import traces
 from tessel.worker.ranks.hub import Hub
-from tessel.worker.ranks.links import receive, send
+from tessel.worker.ranks.lines import Line
 
 _CONNECT_SECONDS = 60
 _AGENT = Path(__file__).with_name("agent.py")
@@ -33,7 +33,7 @@ _SESSIONS = *allocation.SESSION_FOLDERS, "OMPI_MCA_btl_vader_backing_directory"
 
 
 class _Assistant(NamedTuple):
-    connection: Connection
+    line: Line
     host: str
     devices: list[str] | None
 
@@ -42,7 +42,7 @@ def serve(node: socket.socket, gauge: Gauge, role: Lead, folder: Path) -> None:
     here, memory = socket.gethostname(), f"/dev/shm/tessel-ranks-{os.urandom(8).hex()}"
     with _or_else_lost():
         assistants = list(map(_call, role.contacts))
-        machines = {each.host: each.connection for each in assistants if each.host != here}
+        machines = {each.host: each.line for each in assistants if each.host != here}
         if problem := _share(folder, role, machines):
             Channel(node, Work).send(Unshared(problem))
             signal.pause()
@@ -52,8 +52,8 @@ def serve(node: socket.socket, gauge: Gauge, role: Lead, folder: Path) -> None:
         worker = Worker(node, gauge, folder, folder.parent)
         view = worker.executor.view
         view.untrack("/dev/shm", is_shared=False)
-        for host, connection in machines.items():
-            send(connection, "begin", view.root, memory, _devices_of(host, assistants))
+        for host, line in machines.items():
+            line.send("begin", view.root, memory, _devices_of(host, assistants))
     allocation.hosts = sorted([here, *sorted(each.host for each in assistants)], key=here.__ne__)
     worker.more_devices = _devices_of(here, assistants) or []
     if agents:
@@ -73,12 +73,9 @@ def _or_else_lost() -> Iterator[None]:
 
 
 def _call(contact: Contact) -> _Assistant:
-    line = socket.create_connection(contact.address, _CONNECT_SECONDS)
-    line.settimeout(None)
-    connection = Connection(line.detach())
-    answer_challenge(connection, contact.key)
-    deliver_challenge(connection, contact.key)
-    return _Assistant(connection, *receive(connection))
+    sock = socket.create_connection(contact.address, _CONNECT_SECONDS)
+    line = Line(sock, contact.key, is_server=False)
+    return _Assistant(line, *line.receive())
 
 
 def _devices_of(host: str, assistants: list[_Assistant]) -> list[str] | None:
@@ -87,14 +84,14 @@ def _devices_of(host: str, assistants: list[_Assistant]) -> list[str] | None:
     return [name for each in assistants if each.host == host for name in each.devices or ()]
 
 
-def _share(folder: Path, role: Lead, machines: dict[str, Connection]) -> str:
+def _share(folder: Path, role: Lead, machines: dict[str, Line]) -> str:
     """Make the worker's folder one that all machines have, or else say why not."""
 
     def lacking(place: Path) -> list[str]:
         with tempfile.TemporaryDirectory(dir=place) as sign:
-            for connection in machines.values():
-                send(connection, "look", os.path.realpath(sign))
-            return [host for host, connection in machines.items() if not receive(connection)[0]]
+            for line in machines.values():
+                line.send("look", os.path.realpath(sign))
+            return [host for host, line in machines.items() if not line.receive()[0]]
 
     prefix = f".tessel-{role.job[:16]}-nodes-"  # With just these digits, listings leave it out.
     _remove_lost(prefix, role)
@@ -144,9 +141,7 @@ def _listen(memory: str, folder: Path) -> socket.socket:
     return agents
 
 
-def _start_hub(
-    view: View, machines: dict[str, Connection], agents: socket.socket
-) -> Callable[[], None]:
+def _start_hub(view: View, machines: dict[str, Line], agents: socket.socket) -> Callable[[], None]:
     """Return what gathers the other machines' uses of files, or never returns if one is lost."""
     (ours, theirs), leader = Pipe(), os.getpid()
     with view.table:
@@ -160,8 +155,9 @@ def _start_hub(
                 os._exit(0)
         os.waitpid(child, 0)
     agents.close()
-    for each in theirs, *machines.values():
-        each.close()
+    theirs.close()
+    for line in machines.values():
+        line.close()
 
     def gather() -> None:
         with _or_else_lost():

@@ -1,18 +1,14 @@
 """Calls between a hub and an assistant. Either may call, from any thread."""
 
-import contextlib
 import itertools
-import marshal
-import os
-import socket
 import threading
 import traceback
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
-from multiprocessing.connection import Connection
 from typing import Any
 
 from tessel.worker.files.table import Table
+from tessel.worker.ranks.lines import Line
 
 
 class Threads:
@@ -34,25 +30,14 @@ class Threads:
             self._give_up()
 
 
-def send(connection: Connection, *message: Any) -> None:
-    connection.send_bytes(marshal.dumps(message))
-
-
-def receive(connection: Connection) -> Any:
-    return marshal.loads(connection.recv_bytes())
-
-
 class Link:
-    def __init__(self, connection: Connection) -> None:
-        self._connection, self._sending = connection, threading.Lock()
-        self._numbers = itertools.count()
+    def __init__(self, line: Line) -> None:
+        self._line, self._numbers = line, itertools.count()
         self._awaited: dict[int, Future[Any]] = {}
-        with contextlib.closing(socket.socket(fileno=os.dup(connection.fileno()))) as copy:
-            copy.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
     def serve(self, threads: Threads, methods: dict[str, Callable[..., Any]]) -> None:
         while True:
-            number, method, content = receive(self._connection)
+            number, method, content = self._line.receive()
             if method:
                 threads.start(self._answer, number, methods[method], content)
             else:
@@ -60,15 +45,11 @@ class Link:
 
     def ask(self, method: str, *arguments: Any) -> Future[Any]:
         answer = self._awaited[number := next(self._numbers)] = Future[Any]()
-        self._send(number, method, arguments)
+        self._line.send(number, method, arguments)
         return answer
 
     def _answer(self, number: int, method: Callable[..., Any], arguments: Any) -> None:
-        self._send(number, "", method(*arguments))
-
-    def _send(self, *message: Any) -> None:
-        with self._sending:
-            send(self._connection, *message)
+        self._line.send(number, "", method(*arguments))
 
 
 def ask_all(links: Iterable[Link], method: str, *arguments: Any) -> list[Any]:
