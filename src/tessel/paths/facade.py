@@ -98,7 +98,7 @@ class Files:
         names = Names(table.covers)
         with unwatched:
             self._disk = disk = Disk(link, transaction)
-        self.programs = disk.programs
+        self.programs, self.lock, self.disk_lock = disk.programs, self._lock, disk.lock
         self._snapshots = snapshots = Snapshots(link, table, disk, discard)
         staging = Staging(link, disk)
         self._is_flushed = False

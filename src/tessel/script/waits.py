@@ -3,6 +3,7 @@
 import operator
 import threading
 from collections import deque
+from collections.abc import Callable
 from itertools import repeat
 from typing import Any
 
@@ -39,6 +40,7 @@ from tessel.script.residue.entries import Entries
 from tessel.script.residue.heir import Heir
 from tessel.script.residue.judge import Judge
 from tessel.script.residue.objects import Named
+from tessel.script.start import handlers
 from tessel.script.submit import Submitter
 from tessel.usercode.sites import Sites
 from tessel.values import hooks
@@ -158,7 +160,7 @@ class Waiter:
             trapped = [*trapped, *(f for f in futures if id(f) in held)]
         if trapped:
             with self._lock:
-                cells = self.objects.cells_behind(trapped)
+                cells = self._await_cells(lambda: self.objects.cells_behind(trapped), failed)
                 blocked = self._update_cells(cells, partial=partial, known=failed)
                 failed += blocked
                 if not blocked:
@@ -179,7 +181,8 @@ class Waiter:
             self._link.wait()
         self.aliases.sweep()
         known = None if failure is None else [failure]
-        self._update_cells(self.objects.all_cells(), partial=True, known=known)
+        cells = self._await_cells(self.objects.all_cells, known)
+        self._update_cells(cells, partial=True, known=known)
 
     def _replay_updates(self) -> None:
         replays = self.submitter.replays
@@ -195,7 +198,12 @@ class Waiter:
         self.entries.check()
 
     def _fetch(
-        self, versions: list[int], known: list[Report] | None, *, partial: bool = False
+        self,
+        versions: list[int],
+        known: list[Report] | None,
+        *,
+        partial: bool = False,
+        most: int | None = None,
     ) -> list[Value]:
         """With `known`, the failures met so far, wait only until the earliest is certain."""
         if len(versions) == 1 and not partial and (own := self._failures.of_result(versions[0])):
@@ -203,9 +211,22 @@ class Waiter:
         first = min(map(_ticket, known)) if known else 0
         with self._link.tidying:
             return self._link.fetch(
-                versions, partial=partial, hasty=known is not None, failure=first
+                versions, partial=partial, hasty=known is not None, failure=first, most=most
             )
 
+    def _await_cells(
+        self, find: Callable[[], list[Cell]], known: list[Report] | None
+    ) -> list[Cell]:
+        """Do the waiting where signals' handlers can run. One may use or write the same objects."""
+        while (cells := find()) and handlers.are_set:
+            self.submitter.replays.submit(cells)
+            versions = [cell.version for cell in cells]
+            self._fetch(versions, known, most=0)
+            if versions == [cell.version for cell in find()]:
+                break
+        return cells
+
+    @handlers.step
     def _update_cells(
         self, cells: list[Cell], *, partial: bool, known: list[Report] | None = None
     ) -> list[Report]:

@@ -1,4 +1,4 @@
-"""Ctrl-C comes again if Python discards it.
+"""Ctrl-C, or what another signal's handler raises, comes again if Python discards it.
 
 Python does that in a finalizer or a hook of `fork`. Tessel waits for tasks in both, so it would
 lose an interrupt that line by line lands in the task.
@@ -17,19 +17,22 @@ from types import FrameType
 from typing import Any
 
 from tessel.cpython import native
+from tessel.script.start import handlers
 
 _PAUSE_SECONDS = 0.05
 
 
 def watch() -> None:
     def on_discarded(failure: "sys.UnraisableHookArgs") -> None:
-        if failure.exc_type is interrupt and os.getpid() == process and _is_in_script():
-            given = threading.get_ident(), sys._getframe()
+        number = signal_behind(failure.exc_value) or (failure.exc_type is interrupt and sigint)
+        if number and os.getpid() == process and _is_in_script():
+            given = threading.get_ident(), sys._getframe(), number
             threading.Thread(None, _repeat, "tessel-interrupt", given, daemon=True).start()
         else:
             report(failure)
 
     process, interrupt = os.getpid(), KeyboardInterrupt  # The hook outlives the builtins.
+    signal_behind, sigint = handlers.signal_behind, signal.SIGINT
     report, sys.unraisablehook = sys.unraisablehook, on_discarded
     for lock in (threading.Lock(), threading.RLock()) if sys.version_info >= (3, 14) else ():
         _enter_without_gap(type(lock))
@@ -47,9 +50,9 @@ def _is_in_script() -> bool:
     return threading.current_thread() is (main := threading.main_thread()) and main.is_alive()
 
 
-def _repeat(thread: int, hook: FrameType) -> None:
+def _repeat(thread: int, hook: FrameType, number: int) -> None:
     """One that landed in the hook itself would be lost for good."""
     time.sleep(_PAUSE_SECONDS)
     while any(frame is hook for frame, _ in walk_stack(sys._current_frames().get(thread))):
         time.sleep(_PAUSE_SECONDS)
-    signal.pthread_kill(thread, signal.SIGINT)
+    signal.pthread_kill(thread, number)
