@@ -9,7 +9,8 @@ import ctypes
 import os
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from tessel.client.threads import is_own_thread
@@ -61,6 +62,18 @@ class _Unwatched(threading.local):
 
 _audit.tell_steps(ctypes.cast(observer.own_looks, ctypes.c_void_p).value or 0)
 unwatched = _Unwatched()
+
+
+@contextmanager
+def watched() -> Iterator[None]:
+    """For the script's own code, if that runs inside `unwatched`."""
+    for _ in range(depth := unwatched.depth):
+        _audit.leave()
+    try:
+        yield
+    finally:
+        for _ in range(depth):
+            _audit.enter()
 
 
 def _report(
