@@ -33,6 +33,8 @@ def test_options_for_sbatch(text, options, each):
         ("compute", "takes sbatch's options"),
         ("-c 1 : -c 2", "one kind of node"),
         ("-Jmine", "leave --job-name"),
+        ("--job=ocean", "leave --job-name"),
+        ("--arr 1-9", "use --max-nodes"),
         ("--array=1-9", "use --max-nodes"),
         ("-N 1-2", "must be a number"),
         ("-N 5", "from 1 to --max-nodes"),
@@ -77,3 +79,11 @@ print(tessel.task(lambda words: words)(sys.argv[1:]))
     output, errors = map(Path, re.findall(r"(?m)^  \w+: +(.*)", first.stderr))
     wait_until(lambda: "has ended with status 0" in errors.read_text(), "the run to end")
     assert output.read_text() == f"{list(words[2:])}\n"
+
+
+def test_a_detached_run_has_the_inputs_that_the_shell_gave_it(tmp_path):
+    (tmp_path / "study.py").write_text("import sys\nprint(input(), open(sys.argv[1]).read())")
+    line = f"echo piped | {TESSEL} run --detach study.py <(echo given) > out 2> errors"
+    subprocess.run(["bash", "-c", line], cwd=tmp_path, check=True)
+    wait_until(lambda: "has ended" in (tmp_path / "errors").read_text(), "the run to end")
+    assert (tmp_path / "out").read_text() == "piped given\n\n"

@@ -57,7 +57,8 @@ def test_each_drain_of_a_dead_node_leaves_two_copies(tmp_path, master):
                 assert_finishes(resumed, tmp_path, skipped=40)
 
 
-def test_silent_nodes_that_are_drained_do_not_come_back(tmp_path):
+@pytest.mark.parametrize("head", ["stays", "restarts"])
+def test_silent_nodes_that_are_drained_do_not_come_back(tmp_path, head):
     with running_cluster(tmp_path / "c", nodes=3, slots=1) as cluster:
         elsewhere = shutil.copytree(
             cluster.folder, tmp_path / "far", ignore=shutil.ignore_patterns("data", "run")
@@ -70,6 +71,10 @@ def test_silent_nodes_that_are_drained_do_not_come_back(tmp_path):
             await_absence(cluster, "node2", "far")
             tessel("drain", "--cluster", cluster.folder, "node2", "far")
             wait_until(lambda: not is_alive(near), "the node on this machine to end")
+            if head == "restarts":
+                kill(members(cluster)["head0"])
+                tessel("up", "--cluster", cluster.folder)
+                shutil.copy(cluster.folder / "addresses/head0", elsewhere / "addresses")
             os.kill(far.pid, signal.SIGCONT)
             assert far.wait() == 0
         assert list(members(cluster)) == ["head0", "node0", "node1"]

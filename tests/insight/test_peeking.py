@@ -1,7 +1,10 @@
 """`tessel follow` and `tessel fetch`."""
 
 import pytest
+from msgspec.msgpack import decode
 
+from tessel.node.tails import Tails
+from tessel.protocol.peeks import Tail, Written
 from tests.resume.jobs import Job
 from tests.support.commands import TESSEL, Command
 from tests.support.scripts import EMBEDDED, SCRIPT, assert_same
@@ -102,3 +105,43 @@ def test_finished_files_are_fetched_ahead_of_their_turn(running, tmp_path):
     assert "no unfinished job matches" in ended(start("fetch", "never_run.py", "small.txt"))[2]
     (job.control / "hold").unlink()
     assert_same(job.expected(), script.finish())
+
+
+def test_a_file_whose_call_may_run_again_is_fetched_with_a_word_of_that(tmp_path):
+    source = (
+        STUDY.partition('    slow("model.log")')[0]
+        + """
+    @task
+    def model(out: WriteFile):
+        subprocess.run(f"cat for''cing > {out}", shell=True)
+
+    slow("model.log")
+    model("doubtful")
+    quick("text", "sure")
+    """
+    )
+    job = Job(tmp_path, EMBEDDED, {SCRIPT: source, "forcing": "old"})
+    (job.control / "hold").touch()
+
+    def fetch(name):
+        return ended(Command([TESSEL, "fetch", SCRIPT, name, "-"], folder=job.folder))
+
+    with EMBEDDED.start(job.folder, env={"TESSEL_SLOTS": "4"}) as script:
+        script.wait_for(lambda: fetch("doubtful")[1] and fetch("sure")[1], "both files")
+        assert "may not be the final doubtful" in fetch("doubtful")[2]
+        assert fetch("sure") == (0, "text", "")
+
+
+@pytest.mark.parametrize("text", [b"new\n", b"a new and longer log\n"])
+def test_a_file_that_is_written_anew_is_followed_from_its_start(text, tmp_path):
+    (log := tmp_path / "job-a/0/files/log").parent.mkdir(parents=True)
+    tails = Tails(tmp_path)
+
+    def news():
+        return decode(tails.answer(Tail(0, "job", b"/log")).data, type=list[Written])[0].data
+
+    log.write_bytes(b"the old log\n")
+    assert news() == b"the old log\n"
+    log.write_bytes(text)
+    assert (news(), news()) == (text, b"")
+    tails.close()

@@ -1,5 +1,7 @@
 """`tessel how`."""
 
+import os
+
 import pytest
 from rocrate.rocrate import ROCrate
 
@@ -174,3 +176,28 @@ def test_a_long_chain_is_followed_across_blocks_and_a_lost_block_is_owned_up_to(
     assert calls.stat().st_size < 20 * 40_000
     calls.write_bytes(calls.read_bytes()[:-1])
     assert "lacks some" in desk.ask("how", "out")
+
+
+def test_a_file_that_an_older_one_has_replaced_is_marked(laptop):
+    source = """
+        import tessel
+        from pathlib import Path
+
+        @tessel.task
+        def model(forcing: tessel.ReadFile, archive: tessel.WriteDir):
+            archive.mkdir()
+            for path in archive / "year", Path("undeclared"):
+                path.write_text(forcing.read_text())
+
+        model(Path("forcing"), Path("archive"))
+    """
+    laptop.write(source, {"forcing": "wet", "undeclared": "old"})
+    laptop.run()
+    assert "since" not in laptop.ask("how", "archive/year") + laptop.ask("how", "undeclared")
+    for name in "archive/year", "undeclared", "forcing":
+        (laptop.folder / name).write_text("of another study")
+        os.utime(laptop.folder / name, (0, 0))
+    assert "undeclared may have been replaced" in laptop.ask("how", "undeclared")
+    text = laptop.ask("how", "archive/year")
+    assert "year may have been replaced" in text and "forcing (may have been replaced" in text
+    assert "no crate is written" in laptop.refusal("how", "archive", "--crate", "crate")

@@ -262,3 +262,20 @@ def test_a_cancelled_call_on_one_node_leaves_no_rank(cluster, tmp_path):
         ranks = [psutil.Process(int(file.name[5:])) for file in tmp_path.glob("meeting/rank-*")]
         tessel("cancel", "--cluster", cluster.folder, tmp_path / SCRIPT)
         wait_until(lambda: not any(map(is_alive, ranks)), "the ranks to end")
+
+
+@pytest.mark.parametrize("end", ["discard", "fresh", "finish"])
+def test_a_lost_attempts_folder_goes_with_its_job(end, cluster, tmp_path):
+    write(tmp_path, 'sync(task(abs)(1))\nassert (here / "go").exists()')
+    assert cluster.runner.run(tmp_path).status
+    [job] = [job for job in cluster.status()["jobs"] if job["folder"] == str(tmp_path)]
+    own, others = (
+        tmp_path / f".tessel-{start}-nodes-1-1-1" for start in (job["id"][:16], "0" * 16)
+    )
+    own.mkdir(), others.mkdir(), (tmp_path / "meeting/go").touch()
+    if end == "discard":
+        tessel("cancel", "--cluster", cluster.folder, job["id"])
+        tessel("discard", "--cluster", cluster.folder, job["id"])
+    else:
+        assert cluster.runner.run(tmp_path, options=["--fresh"] * (end == "fresh")).status == 0
+    assert (own.exists(), others.exists()) == (False, True)

@@ -7,13 +7,16 @@ import textwrap
 import pytest
 
 from tessel.core.estimates import Estimates
+from tessel.net.cluster import Cluster
+from tessel.protocol.heads import Survey
 from tessel.protocol.work import Kind, Outcome
 from tessel.script.task_options import check
 from tessel.system import devices
+from tests.cluster.heads import with_client
 from tests.sites.test_mpi_and_threads import AS_ROOT, needs_mpi, printed
 from tests.support.cases import with_imports
 from tests.support.clusters import running_cluster
-from tests.support.commands import TESSEL, Command
+from tests.support.commands import TESSEL, Command, tessel
 from tests.support.scripts import EMBEDDED, ORACLE, SCRIPT, SEQUENTIAL, write_files
 
 FOUR = {"TESSEL_SLOTS": "4"}
@@ -264,3 +267,11 @@ def test_only_what_slurm_has_granted_is_used():
     assert devices.usable({"SLURM_JOB_ID": "1"}) == []
     both = {"ROCR_VISIBLE_DEVICES": "2,3", "CUDA_VISIBLE_DEVICES": "0,1"}
     assert devices.showing(both, devices.usable(both)[1:]) == {"CUDA_VISIBLE_DEVICES": "1"}
+
+
+def test_nodes_that_are_added_take_no_gpu_that_another_has(tmp_path, monkeypatch):
+    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", "0,1,2,3")
+    with running_cluster(tmp_path / "c", slots=1) as cluster:
+        tessel("up", "--cluster", cluster.folder, "--nodes", 4)
+        seen = with_client(Cluster(cluster.folder), lambda heads: heads.ask(Survey(nodes=True)))
+    assert sorted(gpu for node in seen.nodes for gpu in node.presence.member.gpus) == [*"0123"]

@@ -31,10 +31,10 @@ def start_detached(script: list[str]) -> int:
         process = subprocess.Popen(
             ["/bin/sh", "-c", _WATCHER, "sh", sys.executable, *own, *script],
             env=os.environ | {DETACHED: str(theirs)},
-            stdin=subprocess.DEVNULL,
+            stdin=subprocess.DEVNULL if os.isatty(0) or not sys.stdin else None,
             stdout=files[0],
             stderr=files[1],
-            pass_fds=[theirs],
+            pass_fds=[theirs, *filter(_is_given, map(int, os.listdir("/proc/self/fd")))],
             start_new_session=True,
         )
     os.close(theirs)
@@ -49,6 +49,16 @@ def start_detached(script: list[str]) -> int:
         file=sys.stderr,
     )
     return 0
+
+
+def _is_given(descriptor: int) -> bool:
+    """Whether the shell opened it for the script. A copy of our own output would hold the login."""
+    with suppress(OSError):
+        if descriptor > 2 and os.get_inheritable(descriptor) and not os.isatty(descriptor):
+            return _is_file(descriptor) or not any(
+                os.path.sameopenfile(descriptor, n) for n in (1, 2)
+            )
+    return False
 
 
 def _is_file(descriptor: int) -> bool:

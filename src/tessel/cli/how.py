@@ -45,7 +45,7 @@ def how(path: Path, every: bool, crate: Path | None, json: bool, _: object) -> N
         tables.show_json(story)
     else:
         _show(story, origin.run, every)
-    if crate and (story.is_changed or not story.is_whole):
+    if crate and (story.is_changed or story.is_touched or not story.is_whole):
         raise ClusterError(f"no crate is written, since that is not the whole story of {path}")
     if crate:
         from tessel.logbook import crates  # Its library is optional.
@@ -58,6 +58,8 @@ def _show(story: Story, run: Run, every: bool) -> None:
     print(logbooks.heading(run))
     if story.is_changed:
         print(f"{name} has changed since. This is how that run made it.")
+    elif story.is_touched:
+        print(f"{name} may have been replaced since. This is how that run made it.")
     if story.by_script:
         who = short(story.script_line, run) or "the script or its programs"
         print(f"{name} was written by {who}. It may rest on any of the calls below.")
@@ -90,4 +92,6 @@ def _show(story: Story, run: Run, every: bool) -> None:
 def _fate(path: str, ended: float) -> str:
     if not os.path.exists(path):
         return " (now gone)"
-    return " (changed since)" * (os.path.getmtime(path) > ended)
+    if os.path.getmtime(path) > ended:
+        return " (changed since)"
+    return " (may have been replaced since)" * (os.path.getctime(path) > ended)

@@ -18,6 +18,7 @@ from tessel.net.cluster import Cluster
 from tessel.protocol.heads import CancelJob, Overview, Survey
 from tessel.protocol.sizes import format_size
 from tessel.protocol.wording import harmless, plural
+from tessel.system import attempt_folders
 from tessel.system.errors import ClusterError
 
 _POLL_SECONDS = 0.2
@@ -78,6 +79,7 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
     from tessel import undo
     from tessel.client.link import print_notice
     from tessel.paths.transaction import job_of
+    from tessel.undo.earlier import converting
 
     if bool(names) == every:
         raise ClusterError("name the jobs to discard, or give --all")
@@ -102,9 +104,12 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
         else:
             ask_any_head(Cluster(directory), CancelJob(job.id, job.epoch, discard=True))
         storage.discard(job.id)
-        if job.folder and not job.is_foreign:
+        if not job.is_foreign:
             try:
-                undo.discard(job_of(job.folder, job.name), print_notice)
+                converting.give_up(job.folder, job.name, job.id, print_notice)
+                if job.folder:
+                    attempt_folders.remove_all(job.folder, job.id)
+                    undo.discard(job_of(job.folder, job.name), print_notice)
             except undo.Refused as refusal:
                 print_notice(f"the undo log of {job.id[:SHORT_ID]} stays: {refusal}")
         size = format_size(job.stored_bytes)

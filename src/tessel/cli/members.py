@@ -86,7 +86,9 @@ def serve(
         machine=machine or socket.gethostname(),
         store_limit=plan.store_size,
         local=make_local_folder(settings, plan),
-        gpus=() if only_stores else share_of_gpus(plan.name, sharers),
+        gpus=()
+        if only_stores
+        else processes.claim_gpus(cluster, share_of_gpus(plan.name, sharers)),
     )
 
 

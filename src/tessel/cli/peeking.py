@@ -121,6 +121,13 @@ class _Peek:
                     )
             if found and found.layers:
                 await _build(found, transfers, copy)
+                if found.unchecked:
+                    print(
+                        f"tessel: this may not be the final {harmless(os.path.basename(path))}:"
+                        f" {harmless(found.unchecked)} runs again if an earlier call changes what"
+                        " it used undeclared",
+                        file=sys.stderr,
+                    )
             elif os.path.isfile(path):  # It has had its turn, if any task writes it.
                 shutil.copy2(path, copy)
             elif os.path.isdir(path):

@@ -31,7 +31,9 @@ def locate(layers: list[Layer], graph: Graph, copies: Copies, order: Order) -> F
         if (ticket := graph.tasks.ticket[task]) >= first
         if versions.extent[ticket] and tag_of(versions.size[ticket]) & WROTE
     ]
-    return Found(located, writers=writers)
+    makers = (versions.producer[layer.version] for layer in layers if layer.version)
+    unchecked = next(map(graph.describe, filter(order.withholds, makers)), "")
+    return Found(located, writers=writers, unchecked=unchecked)
 
 
 def _located(layer: Layer, graph: Graph, copies: Copies) -> Located:

@@ -43,7 +43,7 @@ class Roster:
         self._live: dict[str, _Node] = {}
         self._names: dict[Connection, str] = {}
         self._departed: dict[str, wire.NodeView] = {}
-        self._retired: dict[str, float] = {}  # When each node began that was drained while away.
+        self.retired: dict[str, float] = {}  #: When each node began that was drained while away.
         self._watchers: set[Connection] = set()
         self._unannounced: set[str] = set()
         self._announcing = self.settled = False
@@ -58,9 +58,8 @@ class Roster:
     def join(self, connection: Connection, presence: wire.Presence) -> None:
         name = presence.member.name
         node = self._live.get(name)
-        if self._retired.get(name) == presence.started:
-            for stop in False, True:
-                connection.send(wire.DrainNode(name, stop))
+        if self.retired.get(name) == presence.started:
+            _dismiss(name, connection)
             return
         if node is None:
             log.info("%s joined from %s", name, presence.member.machine)
@@ -118,7 +117,16 @@ class Roster:
         if request.name in self._live:
             self._live[request.name].connection.send(request)
         elif request.stop and request.name in self._departed:
-            self._retired[request.name] = self._departed.pop(request.name).presence.started
+            self.retired[request.name] = self._departed.pop(request.name).presence.started
+
+    def retire(self, recorded: dict[str, float]) -> None:
+        """Take in those that were drained before this head started."""
+        self.retired = recorded | self.retired
+        for name in recorded.keys() & self._live.keys():
+            if self._live[name].presence.started == recorded[name]:
+                _dismiss(name, connection := self._live[name].connection)
+                self.drop(connection)
+                del self._departed[name]
 
     @property
     def live_count(self) -> int:
@@ -201,3 +209,8 @@ class Roster:
         for watcher in self._watchers:
             watcher.send(wire.Members(joined, left, self.settled))
         self.on_change()
+
+
+def _dismiss(name: str, connection: Connection) -> None:
+    for stop in False, True:
+        connection.send(wire.DrainNode(name, stop))

@@ -178,8 +178,10 @@ class Head:
                 log.info("account %s: %s", admission.account.user, deed)
             case wire.ListAdmitted():
                 return wire.Admitted(await self._read_admissions())
-            case wire.DrainNode():
+            case wire.DrainNode(name, stop):
                 self._roster.drain(question)
+                if stop and name in self._roster.retired:
+                    await (await self._records()).retire(name, self._roster.retired[name])
             case wire.AskStanding() if self._keeper is not None:
                 return self._keeper.standing
             case wire.Recover() if self._keeper is not None:
@@ -237,6 +239,7 @@ class Head:
         stored = self._roster.stored_jobs()  # First, so that no new job can look like a stray.
         jobs = await (await self._records()).unfinished()
         await self._read_admissions()
+        self._roster.retire(await self._jobs.retired())
         await self._tell_fenced({(job.id, job.epoch) for job in jobs if not job.cancelled})
         self._roster.announce_cancelled({job.id: job.epoch for job in jobs if job.cancelled})
         await self._drop_surplus(jobs)

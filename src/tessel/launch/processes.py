@@ -17,6 +17,7 @@ import time
 from collections.abc import Collection
 from os.path import samestat
 from pathlib import Path
+from urllib.parse import quote
 
 import msgspec
 
@@ -61,6 +62,14 @@ def claim(cluster: Cluster, name: str, role: str, data_dir: Path) -> None:
     os.ftruncate(descriptor, 0)
     process = Process(role, socket.gethostname(), os.getpid(), str(data_dir))
     os.write(descriptor, msgspec.json.encode(process))
+
+
+def claim_gpus(cluster: Cluster, wanted: tuple[str, ...]) -> tuple[str, ...]:
+    """Hold those that no other node of this machine has, for as long as this process lives."""
+    # Slurm may number each allocation's devices from 0.
+    place = socket.gethostname(), os.environ.get("SLURM_JOB_ID", "")
+    files = {gpu: quote("-".join((*place, gpu)), safe="") + ".gpu" for gpu in wanted}
+    return tuple(gpu for gpu in wanted if lock(cluster.path / "run" / files[gpu]) is not None)
 
 
 def is_running(cluster: Cluster, name: str) -> bool:

@@ -31,6 +31,7 @@ class Origin:
     run: Run
     deeds: list[Deed]  #: Those that left what is at the path.
     is_changed: bool  #: Since then.
+    is_touched: bool = False  #: It may have been: an inode has changed, and no checksum tells.
 
     @property
     def by_script(self) -> Deed | None:
@@ -49,12 +50,14 @@ class Group:
 def origin_of(path: bytes) -> Origin | None:
     """Find the latest run that wrote a real path."""
     runs = (run for latest in storage.latest_runs() for run in storage.runs_of(latest.job))
-    written = max(status.st_mtime for _, status in tree.walk(os.fsdecode(path)))
+    times = [(status.st_mtime, status.st_ctime) for _, status in tree.walk(os.fsdecode(path))]
+    written, touched = map(max, zip(*times, strict=True))
     is_hashed = os.path.isfile(path) and os.path.getsize(path) <= _MOST_HASHED_BYTES
     checksum = checksum_all(tree.Packed(os.fsdecode(path))) if is_hashed else 0
     for run in sorted(runs, key=attrgetter("updated"), reverse=True):
         deeds = list(_related(run, path))
-        is_later = written > run.updated + (0 if run.ending else _SKEW_SECONDS)
+        ended = run.updated + (0 if run.ending else _SKEW_SECONDS)
+        is_later, is_touched = written > ended, touched > ended
         last = next((deed for deed in deeds if deed.did not in _BY_SCRIPT), None)
         is_told = bool(last and last.path == path and last.checksum and checksum)
         if last and is_told and last.checksum == checksum:
@@ -63,9 +66,9 @@ def origin_of(path: bytes) -> Origin | None:
         unowned = [deed for deed in deeds if deed.did is Did.LEAVE][:1]
         if is_told and own == [last]:  # One of the script's programs may have changed it.
             is_ours = bool(unowned) and not is_later
-            return Origin(run, unowned if is_ours else own, is_changed=not is_ours)
+            return Origin(run, unowned if is_ours else own, not is_ours, is_touched)
         if own or (unowned and written > run.began - _SKEW_SECONDS):
-            return Origin(run, own or unowned, is_later)
+            return Origin(run, own or unowned, is_later, is_touched)
     return None
 
 

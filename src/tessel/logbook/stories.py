@@ -28,6 +28,7 @@ class Story(msgspec.Struct):
     began: float
     ended: float
     is_changed: bool  #: The path has been written since.
+    is_touched: bool  #: Or replaced by an older file, unless only its mode or names have changed.
     is_whole: bool  #: If not, the logbook lacks some of the calls or inputs.
     part_of: str  #: The folder around the path that a call wrote, if any.
     by_script: bool  #: Then the steps are all calls so far, on any of which it may rest.
@@ -56,6 +57,7 @@ def tell(path: bytes, origin: Origin, most_calls: int) -> Story:
         began=run.began,
         ended=run.updated,
         is_changed=origin.is_changed,
+        is_touched=origin.is_touched,
         is_whole=found.is_whole,
         part_of=next((_text(each) for each in around if len(each) < len(path)), ""),
         by_script=script is not None,

@@ -82,9 +82,12 @@ class HeadClient:
     ) -> tuple[str, wire.Job | None, bytes | None]:
         """Return the name that `open_wanted` would use, any job that has it, and its claim."""
         name = await self._choose(wanted, user, notify)
-        jobs = (await self._expect(wire.ListJobs(user), wire.Listed)).jobs
+        jobs = await self.list_jobs(user)
         claim = (await self._expect(wire.FindJob(name, user), wire.Found)).claim
         return name, next((job for job in jobs if job.name == name), None), claim
+
+    async def list_jobs(self, user: str) -> list[wire.Job]:
+        return (await self._expect(wire.ListJobs(user), wire.Listed)).jobs
 
     async def open_job(
         self, name: str, user: str, fresh: bool, folder: job_names.Folder | None = None
@@ -232,7 +235,7 @@ class HeadClient:
         self, wanted: job_names.Wanted, user: str, notify: Callable[[str], None]
     ) -> str:
         known = []
-        for job in (await self._expect(wire.ListJobs(user), wire.Listed)).jobs:
+        for job in await self.list_jobs(user):
             title, folder = job.title or job_names.title_of(job.name), job.folder
             with contextlib.suppress(Fenced):  # It has ended since.
                 if not folder and title == wanted.title:

@@ -15,6 +15,7 @@ from tessel.protocol.nodes import Reply
 from tessel.protocol.peeks import CALL_END, DIRECT, FOLLOWED, PRINTED, Tail, Written
 
 _BACKLOG_BYTES = _REPLY_BYTES = 2**20
+_COMPARED_BYTES = 4096
 
 
 @dataclass
@@ -22,6 +23,13 @@ class _Stream:
     worker: str
     path: bytes
     file: BinaryIO
+    last: bytes = b""  # Of those that have been read.
+
+    def rewind_if_rewritten(self) -> None:
+        start = self.file.tell() - len(self.last)
+        if self.path and os.pread(self.file.fileno(), len(self.last), start) != self.last:
+            self.file.seek(max(0, _length(self.file) - _BACKLOG_BYTES))
+            self.last = b""
 
 
 class Tails:
@@ -43,9 +51,11 @@ class Tails:
                     present.add(key)
         found, room = [], _REPLY_BYTES
         for key, stream in list(self._streams.items()):
+            stream.rewind_if_rewritten()
             left = max(0, _length(stream.file) - stream.file.tell())
             data = stream.file.read(min(left, room))
             room -= len(data)
+            stream.last = (stream.last + data)[-_COMPARED_BYTES:]
             if not (is_open := key in present or len(data) < left):
                 self._streams.pop(key).file.close()
             data = data if stream.path else data.replace(CALL_END, b"")

@@ -95,7 +95,7 @@ class Job(_Fixed, frozen=True):
     name: str
     user: str
     epoch: int
-    opened: float  #: When its latest run began, in Unix time. Only for people to read.
+    opened: float  #: When its latest run began, in Unix time.
     cancelled: bool = False
     folder: Folder | None = None  #: Where its latest run began. Unknown before 0.3.0.
     title: str = ""  #: Its latest run's. Before 0.3.0, only its name says.
@@ -103,6 +103,8 @@ class Job(_Fixed, frozen=True):
     runner: Runner | None = None  #: Its latest run's master. Unknown before 0.3.0.
     has_left: bool = False  #: A head has seen that one hang up.
     account: str = ""  #: Its tag, if the job is an admitted account's.
+    #: When its first run since it last finished began, if a later one has. 0.4.0 did not keep it.
+    began: float = 0.0
 
 
 class Presence(_Fixed, frozen=True):

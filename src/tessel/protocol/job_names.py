@@ -31,6 +31,7 @@ from tessel.system.renames import identity_of, new_places
 
 TAG_CHARACTERS = 18
 #: The master adds this note if 0.3.2 or an earlier release has run the job since it last finished.
+#: It holds `Job.began`, as text.
 EARLIER_RELEASE = "earlier release"
 #: Begins the key of a note for each folder that a job has run in; see `tessel.master.moves`.
 FOLDER_NOTE = "folder."

@@ -9,6 +9,8 @@ import msgspec
 from tessel.records.gateway import Gateway
 from tessel.records.store import Span, StoreUnavailable
 
+_TOO_LARGE, _FIRST_PAGE_KEYS = "message larger than max", 8192
+
 
 class _Pair(msgspec.Struct):
     key: bytes
@@ -17,6 +19,7 @@ class _Pair(msgspec.Struct):
 
 class _Range(msgspec.Struct):
     kvs: list[_Pair] = []
+    more: bool = False
 
 
 class _Response(msgspec.Struct):
@@ -43,10 +46,24 @@ class EtcdStore:
         return [pairs[0].value if pairs else None for pairs in found]
 
     async def scan(self, span: Span, limit: int = 0) -> dict[str, bytes]:
-        request = {**self._range(span), "limit": limit}
-        reply: _Range = await self._gateway.call("kv/range", request, _Range)
-        start = len(self._prefix)
-        return {pair.key[start:].decode(errors="replace"): pair.value for pair in reply.kvs}
+        """Some gateways send 4 MiB at most, so it may take several reads."""
+        found: dict[str, bytes] = {}
+        keys, page, start = self._range(span), limit, len(self._prefix)
+        while True:
+            page = min(page, limit - len(found)) if limit else page
+            try:
+                reply: _Range = await self._gateway.call(
+                    "kv/range", {**keys, "limit": page}, _Range
+                )
+            except StoreUnavailable as error:
+                if _TOO_LARGE not in str(error) or page == 1:
+                    raise
+                page = page // 2 or _FIRST_PAGE_KEYS
+                continue
+            found |= {pair.key[start:].decode(errors="replace"): pair.value for pair in reply.kvs}
+            if not (reply.more and reply.kvs) or 0 < limit <= len(found):
+                return found
+            keys["key"] = reply.kvs[-1].key + b"\0"
 
     async def commit(
         self,

@@ -9,6 +9,7 @@
     folded/ID       where the latest volume of an admitted account's job ends
     ended/ID        the tombstone, which lets nodes delete the job's data
     account/TAG     an admitted account's latest credential
+    retired/NAME    when a node began that was drained while it was silent
     departures      a count that rises after any node leaves; absent while it is 0
 
 Every change is one conditional write, which either leaves its condition false for good or, for a
@@ -226,6 +227,13 @@ class Jobs:
             # Full records take only writes that delete, and must still let the owner revoke.
             await self._store.commit({key: found}, {key: encode(admission)}, [under(key)])
 
+    async def retired(self) -> dict[str, float]:
+        found = await self._store.scan(under("retired"))
+        return {key.partition("/")[2]: decode(value, type=float) for key, value in found.items()}
+
+    async def retire(self, node: str, started: float) -> None:
+        await self._store.commit({}, {f"retired/{node}": encode(started)})
+
     async def count_departure(self) -> None:
         """If the write is refused, another head has just raised the count, which does as well."""
         [count] = await self._store.get("departures")
@@ -313,6 +321,7 @@ class Jobs:
         put: dict[str, bytes] = {}
         delete: list[Span] = []
         job_id, epoch, since = start_of_job_id(request.account) + _name_tag(request), 1, 1
+        first_opened = 0.0
         if previous is not None and not await self.has_ended(previous.job_id):
             ended = f"ended/{previous.job_id}"
             expect[ended] = None
@@ -324,13 +333,17 @@ class Jobs:
                 job_id, epoch = previous.job_id, previous.epoch + 1
                 [found] = await self._store.get(key := f"job/{job_id}")
                 expect[key] = found
-                since = epoch if found and decode(found, type=Job).kept else previous.since
+                old = decode(found, type=Job) if found else None
+                since = epoch if old and old.kept else previous.since
+                if old and not old.kept:
+                    first_opened = old.opened if old.epoch == since else old.began
         if epoch == 1:
             put[f"length/{job_id}"] = _number(0)
         put[name_key] = encode(_Claim(job_id, epoch, request.token, since))
         began = job_id, request.name, request.user, epoch, time.time()
         job = Job(*began, folder=request.folder, title=request.title, runner=request.runner)
-        put[f"job/{job_id}"] = encode(msgspec.structs.replace(job, account=request.account))
+        job = msgspec.structs.replace(job, account=request.account, began=first_opened)
+        put[f"job/{job_id}"] = encode(job)
         put[f"owner/{job_id}"] = _number(epoch)
         await self._store.commit(expect, put, delete)
 

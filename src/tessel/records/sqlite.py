@@ -44,15 +44,28 @@ def _make_private(path: Path) -> None:
 
 def _connect(path: Path) -> sqlite3.Connection:
     uri = f"{path.absolute().as_uri()}?mode=rw"  # One that has vanished must not be made anew.
+    has_log = (log := path.with_name(f"{path.name}-wal")).exists()
     database = sqlite3.connect(
         uri, timeout=0, isolation_level=None, check_same_thread=False, uri=True
     )
     try:
         database.executescript(_SETUP)
-    except sqlite3.Error:
+        if has_log:
+            _write_again(log)
+    except (sqlite3.Error, OSError):
         database.close()
         raise
     return database
+
+
+def _write_again(log: Path) -> None:
+    """Its last commit may be only in memory. After a failed sync, no later one would write that."""
+    with log.open("r+b") as file:
+        content = file.read()
+        file.seek(0)
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
 
 
 class SqliteStore:
@@ -133,7 +146,7 @@ class SqliteStore:
             with self._database:
                 self._database.execute("BEGIN")
                 return [work() for work, _ in batch]
-        except sqlite3.Error as error:
+        except (sqlite3.Error, OSError) as error:
             # Once NFS has lost a lock, the file gives errors until it is opened again.
             if getattr(error, "sqlite_errorname", "").startswith("SQLITE_IOERR"):
                 self._database.close()

@@ -52,7 +52,8 @@ class Queue:
         command = shlex.join(members_command(self._cluster, "batch", ticket, *nodes))
         script = f'#!/bin/sh\nexec {command} >>{log}-"$SLURM_JOB_ID".log 2>&1\n'
         ours = "--parsable", "--no-requeue", "--chdir=/", f"--job-name={self.name}"
-        words = "--output=/dev/null", *ours, *options, f"--nodes={len(nodes)}"
+        # The last use of an option counts, unless a word of the user's ends the options.
+        words = "--output=/dev/null", *ours, *options, *ours, f"--nodes={len(nodes)}"
         said = _run("sbatch", *words, given=script)
         if not (ids := re.findall(r"^(\d+)(?:;.*)?$", said, re.MULTILINE)):
             raise ClusterError(f"sbatch gave no job's number: {_in_one_line(said)[:200]}")

@@ -52,8 +52,9 @@ def parse(text: str, max_nodes: int) -> Supply:
 
 
 def _values(words: list[str], name: str, letter: str) -> list[str]:
-    """Return what follows each use of an option."""
-    pattern = re.compile(f"--{name}(?:=|$)" + (f"|-{letter}" if letter else ""))
+    """Return what follows each use of an option. sbatch takes the start of its name too."""
+    starts = "|".join(name[:length] for length in range(1, len(name) + 1))
+    pattern = re.compile(f"--(?:{starts})(?:=|$)" + (f"|-{letter}" if letter else ""))
     return [
         word[match.end() :] or following
         for word, following in zip(words, [*words[1:], ""], strict=False)

@@ -12,6 +12,7 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
+from tessel.protocol.job_names import EARLIER_RELEASE
 from tessel.system.removal import remove
 from tessel.undo import asides, files, machines, opening
 from tessel.undo.choices import Choice, Notify, Refused, named
@@ -51,14 +52,15 @@ def convert(job: Job, title: str, ledger: Ledger | None, choice: Choice, notify:
             return Doubts(paths=list(_changed_by_strangers(every, job.directory)))
         marks = [*(each.file for each in own), *([ledger.cluster] if ledger else [])]
         if not own:
-            return _doubt(marks, notify)
+            return _doubt(marks, ledger, notify)
         own[-1].directory = journals.directory_of(own[-1], ledger.notes if ledger else {})
         conversion = _Conversion(own[-1], job.directory, choice)
         conversion.check(is_alone=len(own) == 1)
-        doubts = _doubt(marks, notify)._replace(kept=choice.kept_paths)
-        if own[-1].is_sealed and doubts.until_ns:
+        doubts = _doubt(marks, ledger, notify)
+        doubts = doubts._replace(kept=choice.kept_paths, noted=conversion.noted())
+        if own[-1].is_sealed:
             doubts = doubts._replace(until_ns=os.lstat(own[-1].file).st_mtime_ns + _EXIT_NS)
-        opening.adopt(job, partial(conversion.records, doubts.since_ns or time.time_ns()))
+        opening.adopt(job, partial(conversion.records, doubts.since_ns))
         _remove(own[-1])
         flag.take_down()
         return doubts
@@ -67,7 +69,16 @@ def convert(job: Job, title: str, ledger: Ledger | None, choice: Choice, notify:
 def convert_late(job: Job, title: str, ledger: Ledger, notify: Notify) -> Doubts:
     """The same once a first run has begun, with no journal in sight."""
     _check_reach(Flag(job.directory, title), ledger)
-    return _doubt([ledger.cluster], notify)
+    return _doubt([ledger.cluster], ledger, notify)
+
+
+def give_up(directory: str, title: str, job_id: str, notify: Notify) -> None:
+    """The job is discarded, so no later run is to undo it. Its directory may be unknown."""
+    with opening.refusing():
+        for journal in journals.in_home():
+            if os.path.basename(journal.file).startswith(f"{job_id}.") and not journal.is_running():
+                _retire(journal, notify)
+                Flag(journal.directory or directory, journal.title or title).take_down()
 
 
 def may_concern(job: Job, title: str) -> bool:
@@ -79,14 +90,23 @@ def may_concern(job: Job, title: str) -> bool:
     )
 
 
-def _doubt(marks: list[str], notify: Notify) -> Doubts:
+def _doubt(marks: list[str], ledger: Ledger | None, notify: Notify) -> Doubts:
     """The marks are paths that were made while the job ran."""
     notify(
         "an earlier release began this job, and noted only some of its changes of files. The"
         " others, such as its programs', are not undone"
     )
-    began = min(filter(None, map(machines.birth_of, marks)), default=0)
-    return Doubts(began, time.time_ns() if began else 0)
+    now = time.time_ns()
+    began = min(filter(None, map(machines.birth_of, marks)), default=now)
+    return Doubts(began, now, earliest_ns=_earliest(ledger))
+
+
+def _earliest(ledger: Ledger | None) -> int:
+    """Return a time that the job is no older than. A mark may be a later run's, or a copy."""
+    if ledger and (began := float(ledger.notes.get(EARLIER_RELEASE) or 0)):
+        return int(began * 10**9)
+    key = files.status_of(f"{ledger.cluster}/key") if ledger and ledger.cluster else None
+    return key.st_mtime_ns if key else 1
 
 
 def _is_of(journal: Journal, directory: str, title: str, ledger: Ledger | None) -> bool:
@@ -143,6 +163,9 @@ class _Conversion:
                 f" have since. To start from it as it is now, add --keep {min(changed)}. To start"
                 " from what the job began with, add --undo, which saves what is there now"
             )
+
+    def noted(self) -> list[str]:
+        return list(map(self._now, [*self._originals, *self._journal.ends]))
 
     def records(self, began_ns: int, run: LoggedRun) -> Iterator[Record]:
         """Yield them oldest first, and bring the originals into the run's stores."""

@@ -15,6 +15,14 @@ class Doubts(NamedTuple):
     until_ns: int = 0
     paths: Sequence[str] = ()  #: It has changed these.
     kept: Sequence[str] = ()  #: The user has vouched for these.
+    earliest_ns: int = 0  #: The job may have begun as early as this,
+    noted: Sequence[str] = ()  #: which makes no difference to those that its journal has.
+
+    def covers(self, path: str, time_ns: int) -> bool:
+        if self.since_ns <= time_ns <= self.until_ns or files.is_within(path, self.paths):
+            return True
+        is_meanwhile = 0 < self.earliest_ns <= time_ns <= self.until_ns
+        return is_meanwhile and not files.is_within(path, self.noted)
 
     def save(self, job_folder: str) -> None:
         if any(self):
@@ -38,6 +46,6 @@ def repeated(run: LoggedRun) -> set[str]:
     return {
         path
         for path, size, time_ns in found
-        if doubts.since_ns <= time_ns <= doubts.until_ns or files.is_within(path, doubts.paths)
+        if doubts.covers(path, time_ns)
         if size > 0 and files.is_within(path, changed) and not files.is_within(path, doubts.kept)
     }

@@ -16,6 +16,7 @@ from typing import NamedTuple
 from tessel.protocol.framing import Channel
 from tessel.protocol.template import Lead
 from tessel.protocol.work import Contact, Unshared, Work
+from tessel.system.attempt_folders import prefix_of
 from tessel.system.gauge import Gauge
 from tessel.system.removal import discard_folder
 from tessel.trees import census
@@ -93,7 +94,7 @@ def _share(folder: Path, role: Lead, machines: dict[str, Line]) -> str:
                 line.send("look", os.path.realpath(sign))
             return [host for host, line in machines.items() if not line.receive()[0]]
 
-    prefix = f".tessel-{role.job[:16]}-nodes-"  # With just these digits, listings leave it out.
+    prefix = prefix_of(role.job)
     _remove_lost(prefix, role)
     if not lacking(folder):
         return ""
