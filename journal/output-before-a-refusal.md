@@ -32,3 +32,4 @@ it wait, and are shown or dropped once that is known. Events, such as log record
 **What is left.** A replay may be far off, so output waits at most 5 s, and not at all when a child program needs the
 descriptor. Looks before a write get a tenth of the script's time, and miss what compiled code prints. Text for a
 redirected `sys.stdout` is not withheld. In each of these the run still stops with its error.
+[Since then](bugs/waiting-refusal-was-dropped.md), the time limit has gone, and programs and redirected text wait too.

@@ -202,3 +202,10 @@ def test_a_pools_worker_has_put_its_files_on_disk_when_a_call_returns(cluster, t
     write_files(tmp_path, {"script.py": script})
     outcome = python(cluster).run(tmp_path)
     assert (outcome.status, outcome.stdout) == (0, "True\n" * 3), str(outcome)
+
+
+def test_a_sites_customizing_module_does_not_leave_the_hash_seed_open(cluster, tmp_path):
+    script = "import tessel, sys\nprint(sys.flags.hash_randomization)"
+    write_files(tmp_path, {"script.py": script, "etc/sitecustomize.py": ""})
+    outcome = python(cluster).run(tmp_path, env={"PYTHONPATH": str(tmp_path / "etc")})
+    assert outcome.stdout == "0\n", str(outcome)

@@ -5,7 +5,6 @@ place is given the times that it already has, which makes its change time the pr
 """
 
 import os
-import time
 from contextlib import suppress
 from itertools import groupby
 from operator import itemgetter
@@ -14,6 +13,7 @@ from tessel.intercept import observer
 from tessel.paths import true_times
 from tessel.paths.dates import this_run
 from tessel.system import clocks
+from tessel.system.own_time import time
 from tessel.undo import files, stores
 from tessel.undo.records import Log, changed_paths
 from tessel.undo.running import Run

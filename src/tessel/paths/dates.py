@@ -10,7 +10,6 @@ files that came within one of its ticks, nor any order of change times. `true_ti
 
 import os
 import threading
-import time
 from array import array
 from bisect import bisect_left, bisect_right
 from collections import deque
@@ -29,6 +28,7 @@ from tessel.paths.merge import are_same
 from tessel.paths.probes import exists
 from tessel.protocol.work import WrittenTimes
 from tessel.system import clocks
+from tessel.system.own_time import time
 from tessel.trees.tree import FRESH, Stamp, Tree
 from tessel.values import origin
 

@@ -308,6 +308,9 @@ class Files:
     def is_refused(self) -> bool:
         return self._twins.is_refused
 
+    def vet_with(self, check: Callable[[int], None]) -> None:
+        self._publisher.before_taking = check
+
     def stop_showing(self) -> None:
         self._shower.close()
 

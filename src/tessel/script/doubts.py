@@ -10,8 +10,10 @@ from typing import Any
 
 from tessel.client.link import Link
 from tessel.objects.sharing.aliases import Aliases
+from tessel.paths import hooks
 from tessel.script.ambient.follower import Follower
 from tessel.script.failures import Failures
+from tessel.script.printing.output import Output
 from tessel.script.replays import Batch, Replays
 from tessel.values import gaps
 
@@ -25,7 +27,9 @@ class Doubts:
         replays: Replays,
         failures: Failures,
         lock: threading.RLock,
+        output: Output,
     ) -> None:
+        self._output = output
         self._link, self._aliases, self._ambient = link, aliases, ambient
         self._replays, self._failures = replays, failures
         self._lock: Any = lock
@@ -62,6 +66,26 @@ class Doubts:
                 gaps.raise_for_reads()
             finally:
                 self._lock.release()
+
+    def before_program(self, *, may_print: bool) -> None:
+        """The same, and wait for the verdict: what a program does cannot be withheld."""
+        if self._lock._is_owned():
+            return
+        with hooks.watched():
+            self.before_print()
+            if self._ambient.take_doubt() or may_print:
+                self._output.await_tasks()
+            if may_print and self._output.is_in_doubt():
+                with self._lock:
+                    self._replays.submit()
+                self._output.await_tasks()
+            self.refuse_before(math.inf)
+
+    def refuse_before(self, ticket: float) -> None:
+        """Raise the refusal that is waiting, if it concerns a task before this one."""
+        if self._output.refused_from() < ticket:
+            self._ambient.check()
+            self._aliases.after_sync()
 
     def _is_calling(self) -> bool:
         if is_free := self._lock.acquire(blocking=False):

@@ -83,7 +83,8 @@ class Waiter:
         self.ambient = Follower(output, sites, Heir(link, judge, output), link)
         self.submitter = Submitter(link, self, sites, files, output)
         replays = self.submitter.replays
-        output.judge = Doubts(link, self.aliases, self.ambient, replays, failures, lock)
+        self.doubts = Doubts(link, self.aliases, self.ambient, replays, failures, lock, output)
+        output.judge = self.doubts
         self.caller = Caller(link, self, sites, files.open_files, output, lock)
         self.mapper = Mapper(link, self, sites, failures, output)
         self.paths = PathLifter(self, files, failures)

@@ -34,7 +34,8 @@ class Follower:
         self._turns = Turns(output, self.leftovers.keep_home)
         self._exit_handlers: list[bytes] = []
         output.notices["at exit"] = self._exit_handlers.append
-        uses = Uses(output)
+        self._uses = uses = Uses(output)
+        self._may_seed = self._is_doubtful = False
         self._draw = functools.cache(lambda place: functools.partial(uses.saw, place, ""))
 
     def meet(self, site: Site, function: Any, shape: Shape) -> Homebound:
@@ -42,6 +43,7 @@ class Follower:
         sight = foresee(function, site.file, site.line)
         if sight.seeds:
             self._output.watch_prints()
+            self._may_seed = True
         signals.expect(sight.called)
         if sight.exits:  # Ahead of the handlers that the script has registered so far.
             atexit.register(self._exit_in_turn)
@@ -74,10 +76,16 @@ class Follower:
         for generator in GENERATORS:
             if generator.drew_first or (generator.moved() and not generator.reseeded):
                 self._output.again_in_turn(self._draw(generator.place))
+                self._is_doubtful |= self._may_seed or self._uses.has_task_set(generator.place)
             if generator.reseeded:
                 self._output.tell("set", generator.place, "")
             generator.mark()
         self._turns.look()
+
+    def take_doubt(self) -> bool:
+        """Whether the script has drawn after a task that may seed, since this was last asked."""
+        is_doubtful, self._is_doubtful = self._is_doubtful, False
+        return is_doubtful
 
     def before_print(self) -> None:
         """Put the script's draws before what it prints of them."""

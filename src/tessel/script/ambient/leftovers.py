@@ -168,7 +168,7 @@ class Leftovers:
                 f"a task leaves {names[0]} changed, to a value that cannot be sent. {_FIX}. Or run"
                 " the same command again, and that task will run in the script"
             )
-            self._output.object_to(TaskMisuse(problem), site.number)
+            self._output.object_once(TaskMisuse(problem), site.number)
 
     def _hear(self, take_on: Callable[[], None], names: list[str]) -> None:
         others = self._others(names)
@@ -194,7 +194,7 @@ class Leftovers:
     def _refuse(self, problem: str, site: int) -> None:
         self._notes[_wait_note(self._sites.by_number[site])] = b"1"
         again = "Or run the same command again, and that task's calls will wait"
-        self._output.object_to(TaskMisuse(f"{problem}. {again}"), site)
+        self._output.object_once(TaskMisuse(f"{problem}. {again}"), site)
 
 
 def _wait_note(site: Site) -> str:

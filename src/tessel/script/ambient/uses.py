@@ -22,12 +22,15 @@ class Uses:
             self._output.objection = None
         self._latest[place], self._missed = (value, self._output.site), None
 
+    def has_task_set(self, place: str) -> bool:
+        return bool(self._latest.get(place, ("", 0))[0])
+
     def saw(self, place: str, value: str) -> None:
         expected, site = self._latest.get(place, (value, 0))
         self._missed = None
         if value != expected and self._output.objection is None:
             self._missed = None if place.startswith(generators.PLACE) else (place, expected)
-            self._output.object_to(TaskMisuse(_problem(place)), site)
+            self._output.object_once(TaskMisuse(_problem(place)), site)
 
 
 def _problem(place: str) -> str:

@@ -4,7 +4,6 @@ import contextlib
 import os
 import sys
 import threading
-import time
 from collections import deque
 
 from tessel.client.link import JobStopped, Link
@@ -18,6 +17,7 @@ from tessel.script.printing import status_line
 from tessel.script.printing.progress_lines import describe, name_waits, summarize
 from tessel.script.start.hosted import ipython
 from tessel.system.errors import ClusterError
+from tessel.system.own_time import time
 from tessel.values.report import read_report
 
 _SAMPLE_SECONDS = 0.1

@@ -1,6 +1,8 @@
 """A `sys.stdout` that is not descriptor 1, while tasks may still print to it."""
 
 import sys
+import threading
+import weakref
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
@@ -10,6 +12,8 @@ from tessel.script.printing.streams import USES
 
 if TYPE_CHECKING:
     from tessel.script.printing.output import Output
+
+_dropped: list["Redirect"] = []
 
 
 class Redirect:
@@ -34,7 +38,19 @@ class Redirect:
         return getattr(self._stream, name)
 
     def __del__(self) -> None:
-        if hooks.unwatched.depth or isinstance(sys.exception(), KeyboardInterrupt):
-            return
-        with suppress(JobStopped):  # The next call or sync says so.
-            self._output.drain()
+        try:
+            if not (hooks.unwatched.depth or isinstance(sys.exception(), KeyboardInterrupt)):
+                with suppress(JobStopped):  # The next call or sync says so.
+                    self._output.drain()
+        finally:
+            self._outlast_prints()
+
+    def _outlast_prints(self) -> None:
+        """`print` only borrows `sys.stdout`, so another thread may still be using this."""
+        others = sys._current_frames().keys() - {threading.get_ident()}
+        others -= {each.ident for each in threading.enumerate() if each.name.startswith("tessel")}
+        if not others:
+            return _dropped.clear()
+        with suppress(TypeError):  # The stream must still be closed when the script drops it.
+            self._stream = weakref.proxy(self._stream)
+        return _dropped.append(self)

@@ -129,6 +129,7 @@ def gate_notebook() -> None:
 
     if shell := ipython():
         from tessel.script.ambient.installed import watching
+        from tessel.script.start import magics
         from tessel.usercode.gating import loader
         from tessel.usercode.gating.cells import gate_compiler
 
@@ -138,6 +139,8 @@ def gate_notebook() -> None:
         gate_compiler(shell.compile, shell.user_global_ns)
         loader.gate_imports()
         loader.note_running_cell()
+        magics.gate_earlier_functions(shell.user_global_ns)
+        magics.watch(shell)
         shell.showtraceback = functools.partial(_show_traceback, shell.showtraceback)
     else:
         before_import.catch_up_with_seeds()

@@ -11,13 +11,13 @@ import os
 import signal
 import sys
 import threading
-import time
 from traceback import walk_stack
 from types import FrameType
 from typing import Any
 
 from tessel.cpython import native
 from tessel.script.start import handlers
+from tessel.system.own_time import time
 
 _PAUSE_SECONDS = 0.05
 

@@ -8,13 +8,13 @@ until a repeat of the signal finds the cell somewhere safe.
 
 import signal
 import threading
-import time
 from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from tessel.client.link import JobStopped, Link
 from tessel.paths import hooks
+from tessel.system.own_time import time
 from tessel.usercode.gating import sources
 from tessel.values.modules import is_tessel_file
 
@@ -48,9 +48,13 @@ class Cells:
         try:
             if isinstance(result.error_in_exec, KeyboardInterrupt):
                 self._session.abandon_cell()
-            self._session.end_cell()
-        except BaseException as error:
-            self._has_stopped = isinstance(error, JobStopped)
+            errors = self._session.end_cell(result.error_in_exec)
+        except BaseException as raised:
+            errors = [raised]
+        for error in errors:
+            if isinstance(error, JobStopped):
+                self._has_stopped = True
+                self._session.stop_cells()
             if isinstance(error, KeyboardInterrupt):
                 self._session.abandon_cell()
             result.error_in_exec = result.error_in_exec or error  # So that "Run All" stops here.
