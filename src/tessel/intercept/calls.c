@@ -25,6 +25,7 @@
     }
 #define LOOK(at, following)                                                                        \
     (ANNOUNCE(ASKING, at, path) < 0 ? -1 : look(&place, at, path, following, LOOKED))
+#define ACCESS(work) (place.side == DISK ? judge_access(place.name, mode, work) : (work))
 #define AS_LOOK(at, flags, work) OBSERVED(work, newfstatat, at, place.path, 0, flags)
 #define AS_CHANGE(at, flags, work) OBSERVED(work, utimensat, at, place.path, 0, flags)
 #define CHANGE(at, following)                                                                      \
@@ -43,6 +44,14 @@ static bool is_printed(const char *path) {
            descriptor_path(1, output) >= 0 && !strncmp(output, "/memfd:stdout", 13);
 }
 
+/* Takes the `result` of an opening. */
+static void saw_opening(const Place *place, int result) {
+    if (result >= 0)
+        check_opened(place);
+    else if (place->side == DISK)
+        note_denial(place->name, R_OK, result);
+}
+
 static int open_in_view(int at, const char *path, int flags, mode_t mode, const void *caller) {
     Place place;
     bool is_lent = false;
@@ -53,11 +62,14 @@ static int open_in_view(int at, const char *path, int flags, mode_t mode, const 
         return -1;
     if (flags & O_APPEND)
         note_appender(&place, caller);
+    if (flags & O_EXCL)
+        note_maker(&place, caller);
     note_probe(&place, flags);
     if (is_printed(path))
         flags = (flags & ~O_TRUNC) | O_APPEND;
     int file =
         KERNEL(openat, at, place.path, is_lent ? flags & ~(O_ACCMODE | O_CREAT) : flags, mode);
+    saw_opening(&place, file);
     if (is_lent && file >= 0)
         lend(file);
     if (file >= 0 && needs_bait(&place, flags))
@@ -116,6 +128,7 @@ static FILE *open_stream(const char *path, const char *mode, FILE *old) {
                  ? stream->_fileno
                  : -1,
              openat, AT_FDCWD, place.path, flags);
+    saw_opening(&place, stream ? 0 : -1);
     if (!stream)
         check_path(place.path);
     else if (flags & O_ACCMODE)
@@ -181,9 +194,9 @@ HOOK(int, statx, (int at, const char *path, int flags, unsigned mask, struct sta
       tell_extended_status(AS_LOOK(at, flags, NEXT(statx)(at, place.path, flags, mask, status)),
                            status, mask)))
 HOOK(int, access, (const char *path, int mode), LOOK(AT_FDCWD, FOLLOW),
-     KERNEL(faccessat, AT_FDCWD, place.path, mode))
+     ACCESS(KERNEL(faccessat, AT_FDCWD, place.path, mode)))
 HOOK(int, faccessat, (int at, const char *path, int mode, int flags), LOOK(at, FOLLOWING(flags)),
-     AS_LOOK(at, flags, NEXT(faccessat)(at, place.path, mode, flags)))
+     ACCESS(AS_LOOK(at, flags, NEXT(faccessat)(at, place.path, mode, flags))))
 int euidaccess(const char *path, int mode) { return faccessat(AT_FDCWD, path, mode, AT_EACCESS); }
 ALIAS(eaccess, euidaccess);
 HOOK(int, chdir, (const char *path), LOOK(AT_FDCWD, FOLLOW), KERNEL(chdir, place.path))
@@ -259,6 +272,9 @@ static int make_unique(char *template, int suffix, int flags) {
         int result = flags & O_DIRECTORY
                          ? make_folder(AT_FDCWD, template, 0700, NULL)
                          : open(template, (flags & ~O_ACCMODE) | O_RDWR | O_CREAT | O_EXCL, 0600);
+        Place place;
+        if (result >= 0 && resolve(&place, AT_FDCWD, template, NO_FOLLOW) == 0 && place.side == PRIVATE)
+            note_quietly(CONTENT, place.name);
         if (result >= 0 || errno != EEXIST)
             return result;
     }
@@ -418,10 +434,20 @@ static int dated(const Place *place, int result) {
     return age_canary(place->path, result);
 }
 
-HOOK(int, chmod, (const char *path, mode_t mode), CHANGE(AT_FDCWD, FOLLOW),
-     KERNEL(fchmodat, AT_FDCWD, place.path, mode))
-HOOK(int, fchmodat, (int at, const char *path, mode_t mode, int flags),
-     CHANGE(at, FOLLOWING(flags)), AS_CHANGE(at, flags, NEXT(fchmodat)(at, place.path, mode, flags)))
+IN_HOOK int change_mode(int at, const char *path, mode_t mode, int flags) {
+    Place place;
+    if (ANNOUNCE(ASKING, at, path) < 0)
+        return -1;
+    int result = prepare_mode(&place, at, path, FOLLOWING(flags), mode);
+    return result != FOR_KERNEL ? result
+           : flags              ? AS_CHANGE(at, flags, NEXT(fchmodat)(at, place.path, mode, flags))
+                                : KERNEL(fchmodat, at, place.path, mode);
+}
+
+int chmod(const char *path, mode_t mode) { return change_mode(AT_FDCWD, path, mode, 0); }
+int fchmodat(int at, const char *path, mode_t mode, int flags) {
+    return change_mode(at, path, mode, flags);
+}
 int lchmod(const char *path, mode_t mode) {
     return fchmodat(AT_FDCWD, path, mode, AT_SYMLINK_NOFOLLOW);
 }

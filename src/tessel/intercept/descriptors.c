@@ -76,6 +76,12 @@ void prepare_descriptor(int descriptor) {
         move_descriptors(&status, place.private);
 }
 
+/* libc's own streams pass no hook, so they would never `reclaim` it. */
+void prepare_stream(int descriptor) {
+    if (is_viewing() && is_lent(descriptor))
+        prepare_descriptor(descriptor);
+}
+
 /* After a call has failed: whether it may work now. */
 static bool reclaim(int descriptor) {
     int error = errno;
@@ -106,25 +112,27 @@ static size_t size_of(const struct iovec *parts, int count) {
     return size;
 }
 
+#define REACHED(at) (reach_in_old_file(file, at), (at))
 #define ALL_PARTS (result < 0 ? 0 : size_of(parts, count))
 
 WRITING(ssize_t, write, (note_written(file, data, result), size),
         (int file, const void *data, size_t size), file, touched(data, size), size)
 WRITING(ssize_t, pwrite, size, (int file, const void *data, size_t size, off_t at), file,
-        touched(data, size), size, at)
+        touched(data, size), size, REACHED(at))
 WRITING(ssize_t, writev, ALL_PARTS, (int file, const struct iovec *parts, int count), file,
         touched_parts(parts, count), count)
 WRITING(ssize_t, pwritev, ALL_PARTS, (int file, const struct iovec *parts, int count, off_t at),
-        file, touched_parts(parts, count), count, at)
+        file, touched_parts(parts, count), count, REACHED(at))
 WRITING(ssize_t, pwritev2, ALL_PARTS,
         (int file, const struct iovec *parts, int count, off_t at, int flags), file,
-        touched_parts(parts, count), count, at, flags)
+        touched_parts(parts, count), count, REACHED(at), flags)
 WRITING(ssize_t, sendfile, 0, (int file, int from, off_t *at, size_t size), file, from, at, size)
 WRITING(ssize_t, copy_file_range, 0,
         (int from, off64_t *from_at, int file, off64_t *at, size_t size, unsigned flags), from,
         from_at, file, at, size, flags)
 WRITING(int, ftruncate, 0, (int file, off_t size), file, (cut_old_file(file, size), size))
-WRITING(int, fallocate, 0, (int file, int mode, off_t at, off_t size), file, mode, at, size)
+WRITING(int, fallocate, 0, (int file, int mode, off_t at, off_t size), file, mode,
+        REACHED(at + size) - size, size)
 ALIAS(pwrite64, pwrite);
 ALIAS(pwritev64, pwritev);
 ALIAS(pwritev64v2, pwritev2);
@@ -172,6 +180,7 @@ ALIAS(fcntl64, fcntl);
 #define CHANGING(type, name, after, parameters, ...)                                               \
     type name parameters {                                                                         \
         prepare_descriptor(file);                                                                  \
+        note_cut(file);                                                                            \
         return after(file, OBSERVED(NEXT(name)(file, __VA_ARGS__), fchmod, file));                 \
     }
 
@@ -183,7 +192,13 @@ int owned(int file, int result) {
 
 #define NOTHING_MORE(file, result) result
 
-CHANGING(int, fchmod, NOTHING_MORE, (int file, mode_t mode), mode)
+int fchmod(int file, mode_t mode) {
+    prepare_descriptor(file);
+    note_cut(file);
+    int result = prepare_mode_by_descriptor(file, mode);
+    return result == FOR_KERNEL ? OBSERVED(NEXT(fchmod)(file, mode), fchmod, file) : result;
+}
+
 CHANGING(int, fchown, owned, (int file, uid_t user, gid_t group), user, group)
 CHANGING(int, futimens, age_canary_by_descriptor, (int file, const struct timespec times[2]), times)
 CHANGING(int, futimes, age_canary_by_descriptor, (int file, const struct timeval times[2]), times)
@@ -193,6 +208,7 @@ CHANGING(int, fremovexattr, NOTHING_MORE, (int file, const char *name), name)
 
 int posix_fallocate(int file, off_t at, off_t size) {
     prepare_descriptor(file);
+    reach_in_old_file(file, at + size);
     int error = 0;
     if (OBSERVED((error = NEXT(posix_fallocate)(file, at, size)) ? fail(error) : 0, fallocate, file,
                  0, at, size) == 0)
@@ -203,8 +219,8 @@ int posix_fallocate(int file, off_t at, off_t size) {
 ALIAS(posix_fallocate64, posix_fallocate);
 
 FILE *fdopen(int file, const char *mode) {
-    if (strpbrk(mode, "wa+") && is_lent(file))
-        prepare_descriptor(file);
+    if (strpbrk(mode, "wa+"))
+        prepare_stream(file);
     FILE *stream = NEXT(fdopen)(file, mode);
     if (stream && strpbrk(mode, "wa+"))
         expect_unseen_writes(file, strchr(mode, '+'));
@@ -213,8 +229,10 @@ FILE *fdopen(int file, const char *mode) {
 
 /* libc's own streams write to the standard descriptors. */
 static int copied(int result) {
-    if (result == STDOUT_FILENO || result == STDERR_FILENO)
+    if (result == STDOUT_FILENO || result == STDERR_FILENO) {
+        prepare_stream(result);
         expect_unseen_writes(result, false);
+    }
     return result;
 }
 

@@ -21,9 +21,21 @@ int tessel_hides_memory;
 
 /* It may first be called in a signal handler or by an allocator, where nothing can be looked up. */
 ssize_t __read(int file, void *data, size_t size);
-ssize_t read(int file, void *data, size_t size) { return __read(file, (void *)DATA, size); }
 
-TOUCHING(ssize_t, pread, DATA, (int file, void *data, size_t size, off_t at), file, data, size, at)
+static ssize_t was_read(int file, ssize_t count) {
+    if (has_state(HAS_BAITS))
+        read_old_file(file, count);
+    return count;
+}
+
+ssize_t read(int file, void *data, size_t size) {
+    return was_read(file, __read(file, (void *)DATA, size));
+}
+
+ssize_t pread(int file, void *data, size_t size, off_t at) {
+    return was_read(file, NEXT(pread)(file, (void *)DATA, size, at));
+}
+
 TOUCHING(ssize_t, readv, PARTS, (int file, const struct iovec *parts, int count), file, parts,
          count)
 TOUCHING(ssize_t, preadv, PARTS, (int file, const struct iovec *parts, int count, off_t at), file,

@@ -139,10 +139,16 @@ DIR *opendir(const char *path) {
     Place place;
     if (ANNOUNCE(LISTING, AT_FDCWD, path) < 0 || look(&place, AT_FDCWD, path, FOLLOW, 0) < 0)
         return NULL;
-    if (place.side != OUTSIDE && !is_import_system(__builtin_return_address(0)))
-        note(&place, LISTED);
+    if (place.side != OUTSIDE && !is_import_system(CALLER)) {
+        if (is_for_pattern(&place, CALLER))
+            note_for_pattern(&place);
+        else
+            note(&place, LISTED);
+    }
     DIR *stream = NULL;
     OBSERVED((stream = NEXT(opendir)(place.path)) ? 0 : -1, opendir, AT_FDCWD, place.path);
+    if (!stream && place.side == DISK)
+        note_denial(place.name, R_OK, -1);
     return merge(stream, &place);
 }
 

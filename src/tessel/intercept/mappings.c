@@ -26,7 +26,8 @@ typedef struct {
     bool become_writable;
 } Addresses;
 
-static void expect_row(const char *row, const Addresses *wanted) {
+static void expect_row(const char *row, void *context) {
+    const Addresses *wanted = context;
     unsigned long start, end, offset, inode;
     char rights[5];
     const char *path = strchr(row, '/');
@@ -40,21 +41,26 @@ static void expect_row(const char *row, const Addresses *wanted) {
         expect_mapped_writes(path, inode, first, offset + first - start, (size + getpagesize() - 1) & -getpagesize());
 }
 
-static __attribute__((noinline)) void expect_writes(Addresses wanted) {
+/* With no `process`, it is this one. */
+__attribute__((noinline)) void each_mapping(pid_t process, void (*visit)(const char *, void *),
+                                            void *context) {
     char text[2 * PATH_MAX], *end = text;
-    int error = errno, file = RAW(openat, AT_FDCWD, "/proc/self/maps", O_RDONLY | O_CLOEXEC);
+    sprintf(text, process ? "/proc/%d/maps" : "/proc/self/maps", process);
+    int error = errno, file = RAW(openat, AT_FDCWD, text, O_RDONLY | O_CLOEXEC);
     for (long size; (size = RAW(read, file, end, text + sizeof text - end)) > 0;) {
         char *row = text;
         end += size;
         for (char *stop; (stop = memchr(row, '\n', end - row)); row = stop + 1) {
             *stop = 0;
-            expect_row(row, &wanted);
+            visit(row, context);
         }
         end = (char *)memmove(text, row, end - row) + (end - row);
     }
     RAW(close, file);
     errno = error;
 }
+
+static void expect_writes(Addresses wanted) { each_mapping(0, expect_row, &wanted); }
 
 static void before_protecting(void *address, size_t size, int protection) {
     if (protection & PROT_WRITE && is_observed() && mark_stretches((long)address, size, false))

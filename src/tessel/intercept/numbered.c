@@ -115,6 +115,14 @@ int flags_of_call(const PathCall *call, const long with[6]) {
                                             : 0;
 }
 
+static bool changes_mode(long number) {
+#ifdef SYS_chmod
+    if (number == SYS_chmod)
+        return true;
+#endif
+    return number == SYS_fchmodat || number == FCHMODAT2;
+}
+
 /* Returns whether the kernel is to make the call, `with` a path that lies in `place`. If not, the
  * call has been made or has failed, with `result`. */
 bool redirect(const PathCall *call, long with[6], Place *place, long *result) {
@@ -140,6 +148,11 @@ bool redirect(const PathCall *call, long with[6], Place *place, long *result) {
         *result = prepare_new(place, at, path);
         break;
     case CHANGES:
+        if (changes_mode(call->number)) {
+            *result = prepare_mode(place, at, path, FOLLOWING(flags), with[call->path + 1]);
+            with[call->path] = (long)place->path;
+            return *result == FOR_KERNEL;
+        }
         *result = prepare_change(place, at, path, FOLLOWING(flags));
         if (owned(at, *result) == 0)
             note_dating(place);

@@ -15,7 +15,8 @@ bool is_borrowed(const Place *place) {
 }
 
 static int check_access(const char *path, int mode) {
-    return KERNEL(faccessat, AT_FDCWD, path, mode);
+    int result = KERNEL(faccessat, AT_FDCWD, path, mode);
+    return without_root((char *)path) == path ? judge_access(path, mode, result) : result;
 }
 
 /* The task must meet the protection of the disk's folder. */
@@ -28,6 +29,8 @@ static int check_parent(Place *place) {
     if (result < 0 && errno == ENOENT) /* It has gone since the task first went through it. */
         add_flags(place->name, NOTHING, NULL);
     *slash = '/';
+    if (result < 0)
+        note(place, LOOKED);
     return result;
 }
 
@@ -65,7 +68,7 @@ static int copy_attributes(const char *to, const struct stat *status) {
     struct stat shown = *status;
     disguise(&shown);
     struct timespec times[] = {shown.st_atim, shown.st_mtim};
-    if (!S_ISLNK(status->st_mode) && KERNEL(fchmodat, AT_FDCWD, to, status->st_mode & 07777) < 0)
+    if (!S_ISLNK(status->st_mode) && KERNEL(fchmodat, AT_FDCWD, to, shown.st_mode & 07777) < 0)
         return -1;
     return age_canary(to, KERNEL(utimensat, AT_FDCWD, to, times, AT_SYMLINK_NOFOLLOW));
 }
@@ -116,11 +119,12 @@ int copy_up(Place *place, unsigned use) {
     if (result < 0 && errno != EEXIST)
         return -1;
     KERNEL(unlinkat, AT_FDCWD, draft, 0);
-    move_descriptors(&place->status, place->private);
+    switch_to_copy(place, place->private, true);
     return 0;
 }
 
-/* For a call that changes a file's attributes. Those of the disk's folders are changed in place. */
+/* For a call that changes a file's attributes. Those of the disk's folders are changed in place,
+ * but for modes: see `permissions.c`. */
 int prepare_change(Place *place, int at, const char *path, int following) {
     if (look(place, at, path, following, LOOKED) < 0 || check_untracked_change(place, 0) < 0)
         return -1;
@@ -166,7 +170,7 @@ static int prepare_overwrite(Place *place) {
         return -1;
     if (KERNEL(mknodat, AT_FDCWD, place->private, S_IFREG | 0600, 0) < 0)
         return errno == EEXIST ? 0 : -1;
-    move_descriptors(&place->status, place->private);
+    switch_to_copy(place, place->private, false);
     return KERNEL(fchmodat, AT_FDCWD, place->private, place->status.st_mode & 07777);
 }
 
@@ -184,6 +188,8 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
     open_old_file(place, flags);
     mode_t mode = place->status.st_mode;
     count_open();
+    if (place->side == DISK && S_ISREG(mode))
+        note_holder();
     if (only_appends(flags) && !(place->flags & DECLARED))
         add_state(HAS_APPENDS);
     if (!mode && flags & O_CREAT)
@@ -204,8 +210,10 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
         note(place, use);
         return 0;
     }
-    if (check_access(place->path, W_OK) < 0)
+    if (check_access(place->path, W_OK) < 0) {
+        note(place, LOOKED);
         return -1;
+    }
     if (flags & O_TRUNC)
         return prepare_overwrite(place);
     if (is_lent && (flags & (O_ACCMODE | O_APPEND)) == O_RDWR &&
@@ -230,6 +238,8 @@ static int check_empty(const Place *folder) {
 static int hide(Place *place) {
     if (place->flags & DECLARED)
         add_state(HAS_REMOVED);
+    if (place->side != OUTSIDE && !S_ISREG(place->status.st_mode))
+        note_quietly(TAKEN_AWAY, place->name);
     replace_old_file(place);
     return take_over(place, REMOVED);
 }
@@ -252,8 +262,13 @@ int unlinkat(int at, const char *path, int flags) {
         return hide(&place);
     }
     excuse_probes(&place);
-    int result = KERNEL(unlinkat, at, place.path, flags);
-    return result < 0 ? -1 : hide(&place);
+    if (flags & AT_REMOVEDIR && is_folder(&place)) /* The script's may hold more than this one. */
+        note(&place, LISTED);
+    if (KERNEL(unlinkat, at, place.path, flags) < 0)
+        return -1;
+    if (place.side == PRIVATE)
+        forget_copy(&place.status);
+    return hide(&place);
 }
 
 typedef struct {
@@ -291,7 +306,7 @@ static int carry(const char *from, const char *to) {
         KERNEL(unlinkat, AT_FDCWD, to, 0);
         if (copy_item(place.path, to, &place.status) < 0)
             return -1;
-        move_descriptors(&place.status, to);
+        switch_to_copy(&place, to, false);
         return place.side == DISK ? 0 : KERNEL(unlinkat, AT_FDCWD, place.path, 0);
     }
     KERNEL(unlinkat, AT_FDCWD, to, AT_REMOVEDIR);
@@ -310,14 +325,16 @@ static int check_rename(Place *from, Place *to, unsigned flags) {
     if ((from->side == DISK && check_parent(from) < 0) ||
         (to->side == DISK && check_parent(to) < 0))
         return -1;
-    if (flags & RENAME_NOREPLACE)
+    if (flags & RENAME_NOREPLACE || (is_folder(from) && !to->status.st_mode))
         note(to, CLAIMED);
     if (!to->status.st_mode)
         return to->wants_folder && !is_folder(from) ? fail(ENOTDIR) : 0;
     if (flags & RENAME_NOREPLACE)
         return fail(EEXIST);
-    if (is_folder(from) != is_folder(to))
+    if (is_folder(from) != is_folder(to)) {
+        note(to, LOOKED);
         return fail(is_folder(to) ? EISDIR : ENOTDIR);
+    }
     return is_folder(to) && strcmp(from->name, to->name) ? check_empty(to) : 0;
 }
 
@@ -358,6 +375,7 @@ int renameat2(int from_at, const char *from_path, int to_at, const char *to_path
     unsigned hiding = !is_folder(&from) ? 0 : to.status.st_mode ? REMOVED : ABSENT;
     if (take_over(&to, hiding) < 0 || carry(from.name, to.path) < 0)
         return -1;
+    forget_copy(&to.status);
     stay_inside(&from, &to);
     return hide(&from);
 }

@@ -97,6 +97,10 @@ void note_maker(const Place *place, const void *caller) {
         count_event(CONTENT, place->name);
 }
 
+bool is_for_pattern(const Place *folder, const void *caller) {
+    return is_undeclared(folder) && tell_listener(LISTED_WHOLE, folder, caller);
+}
+
 static __thread bool is_ensuring; /* For the next path that is resolved. */
 
 static bool has_beliefs(void) { return is_viewing() && add_state(0) & HAS_BELIEFS; }
@@ -203,7 +207,7 @@ void ask_status(const Place *place, int at, const void *caller) {
     }
 }
 
-/* A file that is cut is no longer only added to. */
+/* A file that is cut, or given other attributes, is no longer only added to. */
 void note_cut(int descriptor) {
     char path[PATH_MAX];
     const char *name = appended_name(descriptor, path);
@@ -227,6 +231,7 @@ off_t lseek(int file, off_t at, int whence) {
     off_t position = KERNEL(lseek, file, at, whence);
     if (position || at || whence != SEEK_CUR || (has_appends() && add_state(0) & HAS_LET_OFF))
         ask_size(file, CALLER);
+    reach_in_old_file(file, position);
     return position;
 }
 

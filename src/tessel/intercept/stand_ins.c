@@ -6,9 +6,11 @@
  *
  * A program that opens the file whether or not it is there, and does not empty it, has *reopened*
  * it. It makes a new file, in which it then finds a *bait*. It must write over that without reading
- * it. Unless it ends the file there, as Fortran does, it must also cover all of the old one.
+ * it, and skip no byte. Unless it ends the file there, as Fortran does, it must also cover all of the old one.
  */
 #include "view.h"
+
+#include <execinfo.h>
 
 static bool is_open_question(const Place *place) {
     return place->side == PRIVATE && (place->flags & (OCCUPIED | CLEARED)) == OCCUPIED;
@@ -54,6 +56,7 @@ static void put_bait(Place *place) {
         KERNEL(close, file);
     }
     flag(place, STOOD_IN | BAITED, NULL);
+    add_state(HAS_BAITS);
     errno = error;
 }
 
@@ -120,11 +123,47 @@ void tessel_view_review(const char *name) {
     review(&place);
 }
 
+/* As `find_reopened_descriptor`. A file that has only been written over stays reopened. */
+static bool find_overlaid(Place *place, int file) {
+    char path[PATH_MAX];
+    if (!has_state(HAS_BAITS) || descriptor_path(file, path) < 0 || without_root(path) == path)
+        return false;
+    return find_reopened(place, without_root(path)) ||
+           (place->flags & (OCCUPIED | REOPENED | FOUND)) == (OCCUPIED | REOPENED | FOUND);
+}
+
+static void want(const Place *place) {
+    add_flags(place->name, WANTED, NULL);
+    count_wants(1);
+}
+
+/* A program is about to write at an offset. Line by line, what it skips holds old bytes. */
+void reach_in_old_file(int file, off_t at) {
+    Place place;
+    int error = errno;
+    if (at > 0 && find_overlaid(&place, file) &&
+        (at > place.status.st_size || (at < (off_t)sizeof bait && is_reopened(&place))))
+        want(&place);
+    errno = error;
+}
+
+/* After a read. A node's disk may keep no times of access. */
+void read_old_file(int file, ssize_t count) {
+    Place place;
+    int error = errno;
+    if (count > 0 && count <= (ssize_t)sizeof bait && find_overlaid(&place, file) &&
+        place.flags & BAITED && place.status.st_size == sizeof bait &&
+        !is_written_over(&place, sizeof bait))
+        want(&place);
+    errno = error;
+}
+
 /* Before `ftruncate`. */
 void cut_old_file(int file, off_t size) {
     Place place;
     int error = errno;
     note_cut(file);
+    reach_in_old_file(file, size);
     if (find_reopened_descriptor(&place, file) && size >= 0 && size <= place.status.st_size &&
         (!size || is_written_over(&place, size)))
         clear_old_file(&place);
@@ -153,10 +192,8 @@ void show_stand_in(Place *place) {
 
 /* The task has read, moved or linked what is there. */
 void want_old_file(const Place *place) {
-    if (is_open_question(place) && place->status.st_mode) {
-        add_flags(place->name, WANTED, NULL);
-        count_wants(1);
-    }
+    if (is_open_question(place) && place->status.st_mode)
+        want(place);
 }
 
 /* Before a stream is closed. It may have been opened only to see whether the file is there. */
@@ -170,20 +207,25 @@ void excuse_if_unread(FILE *stream) {
     errno = error;
 }
 
-/* netCDF has HDF5 look for a signature in any file that it is about to create. Either may be linked
- * statically, so this is known by its form: a bare `open`, by the process that then starts afresh. */
+/* netCDF has HDF5 look for a signature in any file that it is about to create. That is a bare
+ * `open`, by the process that then starts afresh. */
 static struct {
     ino_t file;
     int count;
 } probes;
 
-static bool is_shell(void) {
-    const char *name = program_invocation_short_name;
-    return strlen(name) >= 2 && !strcmp(strchr(name, 0) - 2, "sh");
+static bool is_in_nc_create(void) {
+    void *frames[32];
+    Dl_info found;
+    for (int count = backtrace(frames, sizeof frames / sizeof *frames); count--;)
+        if (dladdr(frames[count], &found) && found.dli_sname &&
+            (!strcasecmp(found.dli_sname, "nc_create") || !strcmp(found.dli_sname, "nc__create")))
+            return true;
+    return false;
 }
 
 void note_probe(const Place *place, int flags) {
-    if (flags == O_RDONLY && is_open_question(place) && place->status.st_mode && !is_shell()) {
+    if (flags == O_RDONLY && is_open_question(place) && place->status.st_mode && is_in_nc_create()) {
         probes.count = 1 + (probes.file == place->status.st_ino ? probes.count : 0);
         probes.file = place->status.st_ino;
     }
@@ -219,6 +261,8 @@ void open_old_file(Place *place, int flags) {
     if (reopens && (place->flags & (DECLARED | OCCUPIED)) == DECLARED && !place->status.st_mode &&
         flags_of(place->name) & DECLARED)
         flag(place, REOPENED, NULL); /* The next call may have to cover this one's file. */
+    if (place->flags & OCCUPIED && place->flags & REOPENED) /* Perhaps on another machine. */
+        add_state(HAS_BAITS);
     if (!(flags & O_TRUNC))
         review(place);
     if (!is_open_question(place))

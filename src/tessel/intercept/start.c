@@ -80,6 +80,8 @@ static int note_library(struct dl_phdr_info *loaded, size_t size, void *context)
 __attribute__((constructor)) static void before_main(int count, char **arguments) {
     start();
     NEXT(write); /* It may first be called in a signal handler. */
+    prepare_stream(STDOUT_FILENO);
+    prepare_stream(STDERR_FILENO);
     char **setting = find_variable(environ, FOREIGN_VARIABLE);
     if (setting) {
         const char *path = strchr(*setting, '=') + 1;

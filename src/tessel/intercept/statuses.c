@@ -43,6 +43,8 @@ void disguise(struct stat *status) {
     if (!status->st_mtim.tv_nsec && is_on_nodes_disk(status) &&
         find_shared_time(status->st_ino, &finer) && finer.tv_sec == status->st_mtim.tv_sec)
         status->st_mtim = finer;
+    show_mode(status);
+    show_old_inode(status);
 }
 
 int tell_status(int result, struct stat *status, const void *caller) {
@@ -70,6 +72,10 @@ int tell_extended_status(int result, struct statx *status, unsigned mask) {
     else if (is_viewing())
         disguise(&plain);
     status->stx_nlink = plain.st_nlink;
+    status->stx_mode = plain.st_mode;
+    status->stx_ino = plain.st_ino;
+    status->stx_dev_major = major(plain.st_dev);
+    status->stx_dev_minor = minor(plain.st_dev);
     status->stx_mtime = (struct statx_timestamp){plain.st_mtim.tv_sec, plain.st_mtim.tv_nsec};
     status->stx_ctime = (struct statx_timestamp){plain.st_ctim.tv_sec, plain.st_ctim.tv_nsec};
     return 0;

@@ -291,6 +291,9 @@ static void before_call(Thread *thread) {
     if (find_file_call(NUMBER(registers))) {
         if (NUMBER(registers) == SYS_ftruncate)
             cut_old_file(ARGUMENT(registers, 0), ARGUMENT(registers, 1));
+        const FileCall *call = find_file_call(NUMBER(registers));
+        if (call->offset && (call->action == WRITES || call->action == WRITES_PARTS))
+            reach_in_old_file(ARGUMENT(registers, 0), ARGUMENT(registers, call->offset));
         if (NUMBER(registers) == SYS_fchown)
             owned(ARGUMENT(registers, 0), 0);
     } else if (asks_size(NUMBER(registers))) {
@@ -318,6 +321,8 @@ static void after_call(Thread *thread) {
         return;
     if (RESULT(now) == 0 && status_argument(NUMBER(registers)))
         show_status(&registers);
+    if (NUMBER(registers) == SYS_lseek)
+        reach_in_old_file(ARGUMENT(registers, 0), RESULT(now));
     if (asks_size(NUMBER(registers)) || NUMBER(registers) == SYS_flock)
         return;
     const FileCall *writing = find_file_call(NUMBER(registers));

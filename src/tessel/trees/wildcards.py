@@ -14,6 +14,8 @@ def pattern_at(frame: FrameType | None) -> str | None:
         if frame is None:
             break
         if (frame.f_globals.get("__name__") or "").partition(".")[0] in ("glob", "pathlib"):
+            if frame.f_code.co_name.startswith("select_recursive"):
+                return None
             if frame.f_code.co_name == "_glob1":
                 pattern = frame.f_locals.get("pattern")
                 return fnmatch.translate(pattern) if type(pattern) is str else None

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable
 from os import lstat
 
 from tessel.system.removal import remove
-from tessel.undo import files, plans, stores
+from tessel.undo import files, folder_times, plans, stores
 from tessel.undo.jobs import LoggedRun, State
 from tessel.undo.metadata import Metadata, open_up, set_time
 from tessel.undo.plans import Plan, Rewrite
@@ -42,7 +42,7 @@ def start_redo(run: LoggedRun) -> None:
 
 def complete(run: LoggedRun, saver: Saver) -> None:
     """Go on with an undo or its reverse, from wherever it has come to."""
-    entry, steps = run.entry, Steps(plans.load(run), saver)
+    entry, steps = run.entry, Steps(plan := plans.load(run), saver)
     is_undo = entry.state == State.UNDOING
     phases = steps.forwards() if is_undo else steps.backwards()
     for number, phase in list(enumerate(phases, 1))[entry.phase :]:
@@ -51,6 +51,10 @@ def complete(run: LoggedRun, saver: Saver) -> None:
             entry.phase = number
             run.index.save()
     files.sync(changed)
+    if is_undo:
+        paths = [each.then for each in plan.moves if each.then]
+        paths += [each.then for each in plan.rewrites] + [each.then for each in plan.restyles]
+        folder_times.note_restored(run, paths)
     entry.state, entry.phase = State.UNDONE if is_undo else State.STANDS, 0
     run.index.save()
 

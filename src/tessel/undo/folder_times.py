@@ -1,10 +1,13 @@
 """Whether a done task that asked for a folder's time would now be told another.
 
 A folder's time changes with each name that the job makes there, and again with the undo. An
-uninterrupted run would not have seen that, so only a stranger's change counts.
+uninterrupted run would not have seen that, so only a stranger's change counts. The same goes for
+the change time of a file that the undo has restored, by which a large one is known.
 """
 
 import os
+from collections.abc import Iterable
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 
@@ -17,6 +20,7 @@ from tessel.undo.records import changed_paths
 _MOST_NAMED = 3
 _PUT_BACK = "put-back"
 _LIST = "folders"  # A run's: those that it changed, and those of them that a stranger did later.
+_RESTORED = "restored"  # A run's: the inode and change time of each file, as its undo left it.
 
 
 def note_before_undo(run: LoggedRun) -> None:
@@ -30,6 +34,12 @@ def note_before_undo(run: LoggedRun) -> None:
     )
     later = [path for path in own if (each := files.status_of(path)) and each.st_ctime_ns > end]
     run.note(_LIST, [own, later])
+
+
+def note_restored(run: LoggedRun, paths: Iterable[str]) -> None:
+    found = filter(None, map(files.status_of, paths))
+    with suppress(OSError):  # On a full disk, their readers run again.
+        run.note(_RESTORED, [(each.st_ino, each.st_ctime_ns) for each in found])
 
 
 def note_put_back(index: Index) -> None:
@@ -52,6 +62,15 @@ class FolderTimes:
                 " is skipped. If its result depends on that time, add --fresh"
             )
         return is_sure
+
+    def was_restored(self, status: os.stat_result) -> bool:
+        return (status.st_ino, status.st_ctime_ns) in self._restored
+
+    @cached_property
+    def _restored(self) -> set[tuple[int, ...]]:
+        with observer.paused():
+            notes = [note for run in self._run.index.logged() for note in run.noted(_RESTORED)]
+        return {tuple(each) for note in notes for each in note}
 
     @cached_property
     def _own(self) -> set[str]:

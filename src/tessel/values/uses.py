@@ -18,7 +18,7 @@ import xxhash
 from tessel.protocol import tags
 from tessel.protocol.work import SCRATCH_MARK
 from tessel.trees.sights import Shape, Sight
-from tessel.trees.tree import Buffer, Packed, Tree
+from tessel.trees.tree import Buffer, Packed, Stamps, Tree, ending
 from tessel.values import origin
 from tessel.values.locks import Lock
 
@@ -84,7 +84,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     given_names: list[str] = []  #: Those in a listed folder that did not come from the disk,
     declared_names: list[str] = []  #: and those that its digest leaves out.
     changed_ns: int = 0  #: Of a large file: the time of its status, which no copy keeps.
-    mode: int = 0  #: Of a file on disk.
+    mode: int = 0  #: Of a file on disk, or of a folder.
     old: Old = Old.NONE
     content: bytes = b""  #: Of an old file that the task was given, packed, unless it is large.
     is_lock: bool = False  #: It took this, and then wanted an untracked path before its turn.
@@ -110,6 +110,8 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     #: If this only says that the task may have read a login's setting: its name and digest.
     variable: tuple[str, bytes] | None = None
     times: list[Shown] = []  #: If this only says which times the task could compare.
+    denied: int | None = None  #: What the node's disk did not let the task do, as for `os.access`.
+    is_split: bool = False  #: See `intercept/copies.c`.
 
     @property
     def is_listing(self) -> bool:
@@ -134,10 +136,15 @@ class Write(msgspec.Struct, array_like=True, gc=False):
     size: int  #: Of its packed tree.
     start: int = 0  #: Of an append: the size of the file that the task found.
     mtime_ns: int | None = None  #: If it is not just the time of the writing.
-    #: Of a file that the task wrote by its name: the mode of what it found there, or 0.
+    #: Of a file that the task wrote by its name, or a folder whose mode it set: the mode of what it
+    #: found there, or 0.
     found_mode: int | None = None
     locks: list[Lock] = []  #: Of a given file: those that the script held at the call.
     expires: bool = False  #: Of what is given: see `flags_at_look` in `intercept/paths.c`.
+
+    @property
+    def sets_folder_mode(self) -> bool:
+        return self.deed is Deed.MAKE_FOLDER and self.found_mode is not None
 
     @property
     def digest(self) -> int:
@@ -170,14 +177,9 @@ def path_of(name: bytes) -> str:
     return (text if text[:1] == "/" else f"{origin.directory.rstrip('/')}/{text}").rstrip("/")
 
 
-class _Everything:
-    def __contains__(self, path: object) -> bool:
-        return True
-
-
-def packed_folder(place: str) -> Packed:
+def packed_folder(mode: int, stamps: Stamps | None = None) -> bytes:
     """Return a folder without what is in it."""
-    return Packed(place, _Everything())
+    return ending([("", mode, 0)], stamps=stamps)
 
 
 class Uses:

@@ -37,11 +37,6 @@ class DiskFaults:
             number = errno.ENOSPC
         raise OSError(number, f"{os.strerror(number)}, for the files of a task in {self._root}")
 
-    @property
-    def is_blind(self) -> bool:
-        """Whether the call has run a program that may pass no hook."""
-        return bool(self._noted() == _UNSEEN_WRITES)
-
     def take_doubt(self) -> bool:
         """Whether a failed call's static program may have filled the disk, and then cleared up."""
         doubt, self._may_have_filled = self._may_have_filled, False

@@ -5,7 +5,7 @@ import filecmp
 import os
 from collections.abc import Container, Iterator
 from contextlib import suppress
-from stat import S_ISDIR, S_ISLNK, S_ISREG
+from stat import S_IMODE, S_ISDIR, S_ISLNK, S_ISREG
 from typing import NamedTuple
 
 from tessel.trees import tree
@@ -13,11 +13,13 @@ from tessel.trees.sights import Shape
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.stamps import given_owner
 from tessel.worker.files.table import (
+    CONTENT,
     COPIED,
     DATED,
     DECLARED,
     FOLDER,
     HAS_OWNERS,
+    MODE_SET,
     NO_FOLDER,
     NOTHING,
     REMOVED,
@@ -54,7 +56,7 @@ class Read(NamedTuple):
 class Kind(enum.Enum):
     FILE = enum.auto()  #: Or a link.
     FOLDER = enum.auto()  #: Without what is in it.
-    CHANGED_FOLDER = enum.auto()  #: The attributes of one that is not on the disk yet.
+    CHANGED_FOLDER = enum.auto()  #: Its mode, or any attribute if it is not on the disk yet.
     REMOVED = enum.auto()  #: With all that was in it.
 
 
@@ -68,6 +70,7 @@ class Change(NamedTuple):
     owner: tuple[int, int] | None = None  #: See `tree.Stamp`.
     is_dated: bool = False  #: Whether the task has set a folder's time.
     old: Found | None = None  #: The file that was there, if the task has changed that in place.
+    mode: int | None = None  #: The permissions that the task has set for a folder.
 
 
 class Footprint(NamedTuple):
@@ -94,28 +97,39 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
     removed = {path for path, entry in entries.items() if entry.flags & REMOVED}
     own = {path for path in removed if not entries[path].found and path not in view.mirror.folders}
     temporary = {path for path in own if entries[path].flags & How.CLAIMED and path not in left}
+    drawn = set(view.table.paths_with(CONTENT) if temporary else ())
     reads = []
     for path, (flags, found) in entries.items():
-        if flags & DECLARED or not (flags % WRITTEN or path in own) or _is_bytecode(path):
+        if flags & DECLARED or not (flags % WRITTEN or path in removed) or _is_bytecode(path):
             continue
         how = How(flags % WRITTEN) | (How.CLAIMED if path in own and path not in left else 0)
+        if not how and found and path not in left:  # It was overwritten, and then removed.
+            how = How.LOOKED
         how &= How.LISTED if path in above else how
-        if path in temporary:  # Had a folder been there, the task might have used and removed it.
-            how = How.CLAIMED if how & How.LISTED else How(0)
+        if path in temporary:  # Had something been there, the task might have used that.
+            how = How(0) if path in drawn and not how & How.LISTED else How.CLAIMED
         if how and not is_inside(path, temporary):
             reads.append(Read(path, how, found, bool(flags & RETAINED)))
     gone = sorted(path for path in removed - own if not is_inside(path, removed))
     changes = [Change(path, Kind.REMOVED) for path in gone]
+    modes = view.table.counts_of(MODE_SET)
     for path, entry in entries.items():
-        is_changed = entry.flags & (COPIED | WRITTEN) == COPIED and path in view.mirror.folders
-        if is_changed and os.path.isdir(view.root + path):
-            changes.append(Change(path, Kind.CHANGED_FOLDER, view.root + path))
+        if entry.flags & (COPIED | WRITTEN) == COPIED and not is_inside(path, removed):
+            is_laid = path in view.mirror.folders and os.path.isdir(view.root + path)
+            if is_laid or path in modes:
+                changes.append(Change(path, Kind.CHANGED_FOLDER, view.root + path))
+    changes += _made(view, entries, left, above)
+    for at, (path, kind, private, *_) in enumerate(changes):
+        if path in modes and kind in (Kind.FOLDER, Kind.CHANGED_FOLDER):
+            mode = S_IMODE(os.lstat(private).st_mode) if kind is Kind.FOLDER else modes[path]
+            found = entries[path].found
+            changes[at] = changes[at]._replace(mode=mode, found_mode=found.mode if found else 0)
     met = {
         path: _MET.get(kinds, Shape.UNSTEADY)
         for path, entry in entries.items()
         if (kinds := entry.flags & (FOLDER | NOTHING | NO_FOLDER))
     }
-    return Footprint(reads, [*changes, *_made(view, entries, left, above)], met)
+    return Footprint(reads, changes, met)
 
 
 def _is_bytecode(path: str) -> bool:
@@ -143,7 +157,7 @@ def _made(
             is_as_given = path in view.given and view.given[path] == tree.signature(private)
             is_new = is_moved_in or (owner and entry.flags & WRITTEN)
             if is_new or not (is_as_given or _is_unchanged_copy(path, private, status, entry)):
-                found_mode = None if is_moved_in else entry.found.mode if entry.found else 0
+                found_mode = entry.found.mode if entry.found and not is_moved_in else 0
                 old = None if is_moved_in or path in unlinked else entry.found
                 yield Change(path, Kind.FILE, private, None, found_mode, owner, old=old)
 

@@ -5,7 +5,7 @@ The master names those from other units. Within a unit, they are handed from cal
 
 import os
 import time
-from stat import S_IFREG
+from stat import S_IFREG, S_IWUSR
 
 from tessel.protocol.tags import to_carry
 from tessel.protocol.work import Body, Call
@@ -15,6 +15,7 @@ from tessel.trees.tree import Packed, Tree
 from tessel.values import locks
 from tessel.values.uses import Deed, Read, Shown, Uses, path_of
 from tessel.worker.files.exempt import with_parents
+from tessel.worker.files.footprint import is_inside
 from tessel.worker.files.stand_ins import OldFiles
 from tessel.worker.files.table import EXPIRING
 from tessel.worker.files.view import View
@@ -34,6 +35,8 @@ class Given:
         self._carried: dict[int, list[int]] = {}  # Tickets, by the version that hands them on.
         self._tickets: list[int] = []  # Those that the running call was given.
         self.sights: dict[str, Sight] = {}  #: What the running call was given, by path.
+        self.modes: dict[str, int] = {}  #: Those that its folders were given.
+        self._set_modes: set[str] = set()  # Folders whose modes prevail over the disk's.
         self._hidden: set[str] = set()  # Where it does not see the disk.
         self._found_before: list[Read] = []  # By the running call, if it is done and runs again.
         self.old_files: OldFiles = {}  #: What it was given at its declared paths.
@@ -83,10 +86,10 @@ class Given:
         self.old_files = {
             path: contents.get(path, (None, None)) for path in declared.intersection(given)
         }
-        for path in sorted(self._hidden - above):
-            if declared.isdisjoint(with_parents(path)):
-                self._view.lay(path, None)
         self._hidden -= above
+        for path in sorted(self._hidden):
+            if declared.isdisjoint(with_parents(path)) and self.shows_disk(os.path.dirname(path)):
+                self._view.lay(path, None)
         now = time.time_ns()
         for each in self._times(layers):
             if (path := path_of(each.name)) in contents and not each.is_change:
@@ -111,6 +114,9 @@ class Given:
             if write.locks and os.path.isfile(private := self._view.root + write.path):
                 self.locks[write.path] = write.locks
                 self._lock(private, write.locks)
+        for path, (content, _) in contents.items():
+            if self.sights[path] == FOLDER and declared.isdisjoint(with_parents(path)):
+                self._give_folder(path, content.items[0][1], has_outputs=path in above)
         self._view.return_to_directory()
 
     def unlock(self) -> None:
@@ -126,7 +132,7 @@ class Given:
         if carried:
             self._carried.update(dict.fromkeys(call.outputs, carried))
         self._tickets, self.sights, self._hidden, self._found_before = [], {}, set(), []
-        self.old_files, self.locks = {}, {}
+        self.old_files, self.locks, self.modes, self._set_modes = {}, {}, {}, set()
 
     def is_remade(self, call: Call) -> bool:
         return call.ticket in self._body.remade
@@ -165,6 +171,13 @@ class Given:
             (names.add if path in self.sights else names.discard)(os.path.basename(path))
         return names, sorted(map(os.path.basename, given))
 
+    def _give_folder(self, path: str, mode: int, *, has_outputs: bool) -> None:
+        is_private = not (self.shows_disk(path) and os.path.isdir(path))
+        if is_shown := is_private or path in self._set_modes:
+            self.modes[path] = mode
+            mode |= S_IWUSR * (has_outputs and is_private)  # Those have to come out.
+        self._view.give_folder(path, mode if is_shown else None, is_private=is_private)
+
     def _times(self, layers: list[int]) -> list[Shown]:
         reads = (read for each in layers if each < 0 for read in self._load(each).reads)
         return [each for read in reads for each in read.times]
@@ -201,9 +214,16 @@ class Given:
                     for each in [each for each in contents if path in with_parents(each)]:
                         del contents[each], self.sights[each]
                     self._hidden.add(path)
-                else:
+                elif write.sets_folder_mode or not sight == self.sights.get(path) == FOLDER:
+                    if write.sets_folder_mode:
+                        self._set_modes.add(path)
                     contents.pop(path, None)
                     contents[path], self.sights[path] = (content, write.mtime_ns), sight
+        # A task that lacked a link has asked for the paths behind it by that name.
+        ends = {path for path, sight in self.sights.items() if sight != FOLDER}
+        for path in [path for path in contents if is_inside(path, ends)]:
+            del contents[path], self.sights[path]
+        self._hidden = {path for path in self._hidden if not is_inside(path, ends)}
         return contents
 
 

@@ -21,6 +21,7 @@ class Mirror:
         self.folders: set[str] = set()  #: Those that the worker has put there.
         #: Folders of the disk that calls are likely to write in, and so are worth leaving there.
         self.usual: frozenset[str] = frozenset()
+        self.has_modes = False  #: Whether a folder may have another mode than a new one.
         self._spare: list[str] = []
         self.clear()
         for each in folder, self.root:  # Tasks' files must take no rights from the node's folder.
@@ -65,7 +66,7 @@ class Mirror:
 
     def clear(self) -> None:
         """Remove everything, but for those of the `usual` folders that are there."""
-        self.folders = set()
+        self.folders, self.has_modes = set(), False
         self._clear("")
         if not self.folders:
             os.mkdir(self.root)
@@ -76,6 +77,8 @@ class Mirror:
         status = sights.status_of(private) if path in self.usual or not path else None
         if status and S_ISDIR(status.st_mode) and status.st_mode & S_IRWXU == S_IRWXU:
             self.folders.add(path)
+            if status.st_mode != (usual := os.lstat(self.root).st_mode):
+                os.chmod(private, S_IMODE(usual))
             for name in os.listdir(private):
                 self._clear(f"{path}/{name}")
         else:

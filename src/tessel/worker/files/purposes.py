@@ -13,7 +13,7 @@ from threading import get_ident
 from types import FrameType
 
 from tessel.intercept.preload import LIBRARY
-from tessel.worker.files.table import CONTENT, FIRST_READ, Table
+from tessel.worker.files.table import CONTENT, FIRST_READ, LISTED_WHOLE, Table
 
 _PACKAGE = __name__.partition(".")[0]
 _IMPORTING = _PACKAGE, "importlib", "_frozen_importlib_external", "zipimport"
@@ -25,13 +25,19 @@ _TESTS = {
 _listeners: list[object] = []  # The library does not keep them alive.
 
 
-def listen(on_read: Callable[[str, FrameType], None] | None, table: Table | None = None) -> None:
+def listen(
+    on_read: Callable[[str, FrameType], None] | None,
+    table: Table | None = None,
+    on_listing: Callable[[str, FrameType], bool] = lambda folder, frame: False,
+) -> None:
     """With no table there is no view, and every path is heard of."""
     readers: set[int] = set()  # Threads that are in `on_read`.
 
     def answer(event: str, path: bytes) -> bool:
         if (frame := sys._getframe().f_back) is None or (thread := get_ident()) in readers:
             return False
+        if event == LISTED_WHOLE:
+            return on_listing(os.fsdecode(path), frame)
         if event != FIRST_READ:
             return _is_content(frame) if event == CONTENT else _only_tests(frame)
         if on_read and _package_of(frame) not in _IMPORTING and not path.endswith(b".py"):

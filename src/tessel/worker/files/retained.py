@@ -12,7 +12,6 @@ from pathlib import Path
 from typing import Any
 
 from tessel.trees import sights
-from tessel.trees.wildcards import matching
 from tessel.values import caches
 from tessel.worker.files.footprint import How, Read
 from tessel.worker.files.listings import Listings
@@ -81,8 +80,7 @@ class Retained:
         if sources.calls > _MAX_FILLING_CALLS:
             return False
         for folder, (patterns, sight) in sources.listings.items():
-            self._listings.add(folder, patterns)
-            if sights.listing(matching(sights.names_in(folder), patterns)) != sight:
+            if sights.listing(self._listings.names_in(folder, patterns)) != sight:
                 return False
         return all(sights.identity_of(path) == found for path, found in sources.files.items())
 

@@ -41,10 +41,12 @@ from tessel.worker.files.table import (
     HAS_UNTRACED,
     LOCKED,
     LOST_PROGRAM,
+    MODE_SET,
     NOTED,
     OUT_OF_TURN,
     REPLACED,
     SENT_SIGNAL,
+    TAKEN_AWAY,
     TOOK_TURN,
     WRITTEN,
     Entry,
@@ -177,9 +179,7 @@ class Sandbox:
                 self._logs = last_lines.of_newest(self.view.root, began)
             state = self._table.state[0]
             os.stat(self.view.root)
-            self.view.canary.check(
-                may_have_removed=bool(state & HAS_REMOVED) or self._disk.is_blind
-            )
+            self.view.canary.check(self._removals)
             self._disk.check(failed=failed)
             if state & HAS_UNTRACED and (fault := untraced.find_fault(self._table, self.view.root)):
                 errors.raised.append(fault)  # It stands for whatever else the task has raised.
@@ -241,6 +241,13 @@ class Sandbox:
         self._notes.clear()
         return marshal.dumps(notes, 2)
 
+    def _removals(self) -> set[str]:
+        """Return the private paths at and below which the call may have removed anything."""
+        if self._table.state[0] & HAS_UNTRACED:
+            return {self.view.root}
+        paths = *self._table.paths_with(UNLINKED), *self._table.paths_with(TAKEN_AWAY)
+        return {self.view.root + path for path in paths}
+
     def _lay_old_files(self, call: Call) -> None:
         if (layout := self._layout) and layout.occupied:
             given = self.undeclared.given
@@ -263,7 +270,8 @@ class Sandbox:
 
     def _sweep(self) -> None:
         with self._table:
-            if not self.view.mirror.is_empty():
+            has_modes = self.view.mirror.has_modes or self._table.paths_with(MODE_SET)
+            if has_modes or not self.view.mirror.is_empty():
                 self.view.mirror.clear()
 
     def _finish(self, call: Call, failed: bool) -> list[str]:

@@ -6,7 +6,7 @@ Paths are the script's: absolute, and with no link or "." in them.
 import os
 from collections.abc import Collection
 from contextlib import suppress
-from stat import S_ISDIR
+from stat import S_IMODE, S_IRUSR, S_ISDIR, S_IXUSR
 
 from tessel.trees import tree
 from tessel.trees.tree import Tree
@@ -104,7 +104,7 @@ class View:
             else:
                 tree.remove(private + name)
                 content.extract(private + name, name, time_ns=time_ns)
-                self.canary.saw(time_ns)
+                self.canary.saw(time_ns, private + name)
                 self.given[path + name] = tree.signature(private + name)
                 self.table.mark(path + name, ABSENT | GIVEN)
 
@@ -113,6 +113,15 @@ class View:
         self.mirror.add(path.rstrip("/"))
         self.table.mark(path, ABOVE_MARK)
         self.has_folders = True
+
+    def give_folder(self, path: str, mode: int | None, *, is_private: bool) -> None:
+        """Have the uses of a folder that is laid and filled noted, and show it with any mode."""
+        self.table.mark(path, GIVEN)
+        if mode is not None and is_private:
+            os.chmod(self.root + path, S_IMODE(mode) | S_IRUSR | S_IXUSR)
+            self.mirror.has_modes = True
+        elif mode is not None:
+            self.table.show_mode(path, mode)
 
     def untrack(self, path: str, *, is_shared: bool = True) -> None:
         """From now on, let tasks use a path and all below it in place, and note nothing there."""

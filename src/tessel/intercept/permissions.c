@@ -1,0 +1,71 @@
+/* Folders' modes, and what the disk denies a task.
+ *
+ * A task's new mode for one of the disk's folders is only noted and shown, until the task retires.
+ * A denial is a read: the script's account may have other rights, or an earlier task may give some.
+ */
+#include "view.h"
+
+enum { MODE_SET = 'm', DENIED = 'd', SHOWN_MODE = 'M' }; /* Events. */
+
+/* For the worker too. */
+void tessel_view_show_mode(const char *folder, mode_t mode) {
+    struct stat status;
+    if (status_of(folder, &status)) {
+        keep_status(SHOWN_MODE, &status, &(struct stat){.st_mode = S_IFDIR | (mode & 07777)});
+        add_state(HAS_MODES);
+    }
+}
+
+bool show_mode(struct stat *status) {
+    struct stat shown;
+    if (!S_ISDIR(status->st_mode) || !has_state(HAS_MODES) ||
+        !find_status(SHOWN_MODE, status, &shown))
+        return false;
+    status->st_mode = shown.st_mode;
+    return true;
+}
+
+static int note_mode(const Place *place, mode_t mode) {
+    if (place->side == OUTSIDE || place->flags & DECLARED || !S_ISDIR(place->status.st_mode))
+        return FOR_KERNEL;
+    if (place->side == DISK && geteuid() && geteuid() != place->status.st_uid &&
+        !(place->flags & GIVEN)) {
+        set_event(DENIED, place->name, W_OK);
+        return fail(EPERM);
+    }
+    add_flags(place->name, COPIED, NULL);
+    set_event(MODE_SET, place->name, mode & 07777);
+    if (place->side == PRIVATE)
+        return FOR_KERNEL;
+    tessel_view_show_mode(place->name, mode);
+    /* Nothing else can let the task into it. */
+    return mode & ~place->status.st_mode & (S_IRUSR | S_IXUSR) ? FOR_KERNEL : 0;
+}
+
+int prepare_mode(Place *place, int at, const char *path, int following, mode_t mode) {
+    return prepare_change(place, at, path, following) < 0 ? -1 : note_mode(place, mode);
+}
+
+int prepare_mode_by_descriptor(int descriptor, mode_t mode) {
+    Place place;
+    struct stat status;
+    char path[PATH_MAX];
+    bool is_folder = is_viewing() && descriptor_path(descriptor, path) == 0 &&
+                     status_of(path, &status) && S_ISDIR(status.st_mode);
+    return is_folder ? prepare_mode(&place, descriptor, ".", FOLLOW, mode) : FOR_KERNEL;
+}
+
+int note_denial(const char *name, int how, int result) {
+    if (result < 0 && (errno == EACCES || errno == EROFS))
+        set_event(DENIED, name, how);
+    return result;
+}
+
+int judge_access(const char *name, int how, int result) {
+    struct stat status;
+    int error = errno;
+    if (has_state(HAS_MODES) && status_of(name, &status) && show_mode(&status))
+        return !geteuid() || !(how & ~(status.st_mode >> 6)) ? 0 : fail(EACCES);
+    errno = error;
+    return note_denial(name, how, result);
+}
