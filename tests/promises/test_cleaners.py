@@ -21,6 +21,7 @@ def extend(folder: tessel.ReadWriteDir, marks):
     while not os.path.exists(f"{marks}/go"):
         time.sleep(0.02)
     os.system(f"echo ended > log; mkdir -p {folder}; echo {restart} > {folder}/2002")
+    os.system(f"touch {folder}/work; rm {folder}/work")
 
 @task
 def unpack(folder: tessel.ReadWriteDir, marks):
@@ -33,7 +34,7 @@ globals()[sys.argv[2]]("run", tessel.untracked(sys.argv[1]))
 """
 
 
-@pytest.mark.parametrize("way", ["extend", "unpack", "everything"])
+@pytest.mark.parametrize("way", ["extend", "unpack", "half way", "everything"])
 def test_what_a_cleaner_takes_is_not_the_tasks_own_removal(tmp_path, way):
     (marks := tmp_path / "marks").mkdir()
     old = {"run/2000": "data", "run/2001": "data", "archive": "data"}
@@ -48,7 +49,8 @@ def test_what_a_cleaner_takes_is_not_the_tasks_own_removal(tmp_path, way):
                 if way == "everything":
                     shutil.rmtree(folder)
                 else:
-                    subprocess.run(["find", folder, "-type", "f", "-mtime", "+30", "-delete"])
+                    tests = "-type", "f", "-name", "200?" if way == "half way" else "*"
+                    subprocess.run(["find", folder, *tests, "-mtime", "+30", "-delete"])
             (marks / "go").touch()
             outcome = script.finish()
     assert outcome.status == 0, str(outcome)

@@ -194,3 +194,37 @@ def test_a_resume_keeps_the_random_output_that_a_program_would_not_replace(clust
         assert "Run the same command again" in outcome.stderr, str(outcome)
         outcome = cluster.runner.run(tmp_path)
     assert outcome.stdout == "1\n", str(outcome)
+
+
+UNCHANGED_INPUTS = """
+    import glob, os, time
+    from pathlib import Path
+    from control import pause, ran
+    from tessel import *
+
+    @task
+    def simulate():
+        ran("simulate")
+        return open("forcing").read(3)
+
+    @task
+    def search():
+        ran("search")
+        names = glob.glob("obs/*.csv")
+        time.sleep(0.05)  # A tick of the disk's clock.
+        Path(untracked("obs/progress")).touch()
+        return names
+
+    print(sync([simulate(), search()]))
+    Path("forcing").write_text("new")
+    pause()
+"""
+
+
+def test_times_that_the_job_itself_has_moved_revoke_nothing(cluster, tmp_path):
+    files = {SCRIPT: UNCHANGED_INPUTS, "forcing": "old" * 2**19, "obs/a.csv": ""}
+    job = Job(tmp_path, cluster.runner, files)
+    os.utime(job.folder / "forcing", (86400, 86400))
+    job.stop_part_way()
+    outcome, ran = job.finish()
+    assert not ran, outcome.stderr
