@@ -272,22 +272,78 @@ def test_an_undo_on_a_full_disk_stops_and_can_be_repeated(disk, project, room):
     assert project.run().stdout == began
 
 
-def test_before_images_give_way_to_the_jobs_own_files(project):
+@pytest.mark.parametrize(
+    "copy", ["Path(out).write_bytes(Path(old).read_bytes())", "subprocess.run(['cp', old, out])"]
+)
+def test_a_run_with_no_room_for_its_originals_stops_and_keeps_them(project, copy):
+    (project / "in").mkdir()
     for number in range(6):
-        (project / f"in{number}").write_bytes(bytes(4 * MEGABYTE))
+        (project / f"in/{number}").write_bytes(b"x" * 4 * MEGABYTE)
+    script = f"""
+        import contextlib
+        print(len(os.listdir("in")), flush=True)
+        for old, out in ((f"in/{{number}}", f"out{{number}}") for number in range(6)):
+            with contextlib.suppress(OSError):
+                {copy}
+            os.remove(old)
+        """
+    project.write(script)
+    stopped = project.attempt()
+    assert stopped.returncode and "tessel.untracked" in stopped.stderr
+    for name in "out0", "out1":
+        (project / name).unlink()
     project.write(
-        """
-        for number in range(6):
-            if os.path.exists(f"in{number}"):
-                Path(f"out{number}").write_bytes(Path(f"in{number}").read_bytes())
-                os.remove(f"in{number}")
-        assert run.is_resumed
-        """
+        script.replace("import contextlib", "import contextlib; run.exempt(f'{os.getcwd()}/in')")
     )
-    assert "only be resumed with --keep" in project.run(status=1).stderr
-    assert "No space left" in project.refusal()
-    project.run("--keep")
-    assert sorted(project.files()) == [*(f"out{number}" for number in range(6)), "s.py"]
+    assert project.run().stdout == "6\n"
+    assert [path.stat().st_size for path in project.work.glob("out*")] == [4 * MEGABYTE] * 6
+
+
+def test_a_disk_that_another_fills_costs_no_original(disk, project):
+    (project / "tas").write_bytes(b"0" * 4 * MEGABYTE)
+    project.write("""
+        print(Path("tas").read_text()[0], flush=True)
+        Path("tas").write_text("1")
+        print(flush=True)
+        run.is_resumed or input()
+    """)
+    with project.start() as running:
+        assert running.stdout.read(3) == "0\n\n"
+        disk.fill(leaving=65536)
+        for _ in range(2):
+            (beat := project.runs()[0] / "beat").unlink(missing_ok=True)
+            wait_until(beat.exists, "the watcher's beat")
+        running.kill()
+    remove(str(disk.top / "filler"))
+    assert project.run().stdout == "0\n\n"
+
+
+def test_a_rehearsal_ends_before_it_loses_an_original(project):
+    (project / "big").write_bytes(b"0" * 24 * MEGABYTE)
+    project.write(f"""
+        from tessel.undo import rehearsals
+        print(Path("big").read_text()[-1], flush=True)
+        if not run.is_resumed:
+            rehearsals.confine(run)
+            Path("big").write_bytes(b"1" * {24 * MEGABYTE})
+    """)
+    project.run(status=KILLED)
+    assert project.run().stdout == "0\n"
+
+
+def test_a_resume_needs_no_room_for_the_same_outputs_twice(project):
+    project.write(f"for name in 'abcdef': Path(name).write_text(name * {4 * MEGABYTE})")
+    project.stop()
+    project.run()
+    assert [len(project.read(name)) for name in "abcdef"] == [4 * MEGABYTE] * 6
+
+
+def test_outputs_that_made_room_come_back_if_the_run_is_withdrawn(project):
+    outputs = f"for name in 'abcdef': Path(name).write_text(name * {4 * MEGABYTE})\n"
+    project.write(outputs + "Path('done').touch()")
+    project.stop()
+    project.write(outputs + "os.path.exists('done')")
+    assert "looked for" in project.refusal()
 
 
 def test_recorded_programs_go_first(project):

@@ -207,6 +207,8 @@ bool keep_range(Log log, const char *source, long item, long start, long end) {
         return true;
     }
     Site site;
+    if (is_first)
+        RAW(unlinkat, AT_FDCWD, path, 0); /* It may have filled the disk. */
     give_up(log, error, find_site(&site, AT_FDCWD, source, FOLLOW) ? source : site.path);
     return false;
 }

@@ -35,6 +35,7 @@ class Head(enum.IntEnum):
     LEASE = 13
     HASTE = 14
     REHEARSER = 15
+    IS_FULL = 16
 
 
 def new_head() -> bytes:

@@ -44,6 +44,7 @@ THREADS_OWN long own_mark = -1;
 static Table *table;
 static Mapping newest[FILES], mappings[MAX_MAPPINGS];
 static int mapping_count;
+static bool is_onlooker;
 static THREADS_OWN struct {
     int depth;
     Table *table;
@@ -147,6 +148,7 @@ int open_logs(const char *run, Role role) {
     if (((Head *)its_head)->format != FORMAT || strcmp(boot, ((Table *)its_table)->boot))
         return -EPROTO;
     table = (Table *)its_table;
+    is_onlooker = role == ONLOOKER;
     shared = &table->shared;
     /* A mapping keeps its file's lock, and follows a fork. */
     if ((role != ONLOOKER && (error = map(hold_file("alive", 0), 1)) < 0) ||
@@ -213,14 +215,44 @@ void give_log_lock(void) {
     RAW(rt_sigprocmask, SIG_SETMASK, &held.signals, NULL, sizeof held.signals);
 }
 
+/* Ends the run with its log whole. An error would not do, since the script could catch that.
+ * Returns if no later run could use the log. See `undo.room`. */
+static __attribute__((noinline)) void stop_for_room(void) {
+    char text[2 * PATH_MAX], path[PATH_MAX + 32];
+    int file = open_in(run_folder(), "if-full", 0);
+    long size = RAW(read, file, text, sizeof text);
+    RAW(close, file);
+    if (file == -ENOENT && !head->rehearser)
+        return;
+    bool ends_script = !is_onlooker && !head->fenced && shared->script != RAW(getpid);
+    head->fenced |= !is_onlooker;
+    strcpy(stpcpy(path, run_folder()), "/spare");
+    RAW(unlinkat, AT_FDCWD, path, 0);
+    if (!is_onlooker)
+        end_if_rehearsal();
+    sprintf(path, "/proc/%ld/fd/2", (long)shared->script);
+    file = ends_script ? RAW(openat, AT_FDCWD, path, O_WRONLY | O_APPEND | O_NONBLOCK) : -1;
+    RAW(write, file < 0 ? STDERR_FILENO : file, text, size < 0 ? 0 : size);
+    if (ends_script)
+        RAW(kill, shared->script, SIGKILL);
+    if (subject)
+        RAW(kill, subject, SIGKILL);
+    RAW(exit_group, 1);
+}
+
+static bool is_lack_of_room(long error) { return error == -ENOSPC || error == -EDQUOT; }
+
 /* After an error: if the disk is full, has the watcher free what it can. Returns whether it did. */
 bool make_room(long error, int *tries) {
-    if ((error != -ENOSPC && error != -EDQUOT) || head->gave_up || head->finished || ++*tries > 2)
+    if (!is_lack_of_room(error) || head->gave_up || head->finished || ++*tries > 3)
         return false;
     long wanted = __atomic_add_fetch(&head->wants_room, 1, __ATOMIC_ACQ_REL);
     for (int waits = 0; waits < 100 * ROOM_SECONDS && !head->finished; waits++) {
-        if (__atomic_load_n(&head->made_room, __ATOMIC_ACQUIRE) >= wanted)
+        if (__atomic_load_n(&head->made_room, __ATOMIC_ACQUIRE) >= wanted) {
+            if (head->is_full)
+                stop_for_room();
             return true;
+        }
         RAW(nanosleep, (&(struct timespec){0, 10000000}), NULL);
     }
     return false;
@@ -239,6 +271,10 @@ void give_up(Log log, long error, const char *path) {
     if (log == STEPS) {
         head->steps_lost = mark_of(log) > head->steps_lost ? mark_of(log) : head->steps_lost;
     } else if (!head->gave_up) {
+        if (is_lack_of_room(error))
+            stop_for_room();
+        else if (!is_onlooker)
+            end_if_rehearsal();
         strncpy(head->unkept, path, sizeof head->unkept - 1);
         head->gave_up = -error;
         if (RAW(msync, head, HEAD_BYTES, MS_SYNC) < 0) /* A later run would trust the log. */

@@ -258,6 +258,8 @@ int before_removal(Call *call, int at, const char *path, bool wants_folder) {
     if (!exists(&site) || is_folder(&site) != wants_folder)
         return note_look(AT_FDCWD, site.path, ASKS_LINK), 0;
     note_use(&site, wants_folder ? LISTS : ASKS_LINK, false);
+    if (!wants_folder)
+        note_untracked_change(&site);
     bool is_old = !is_new(&site.self, LOG);
     if (!site.is_tracked || (is_old && !may_lose_name(&site)) ||
         (is_old && wants_folder && each_entry(site.path, stop_at_name, NULL) > 0))
@@ -346,6 +348,8 @@ int before_rename(Call *call, int at, const char *path, int to_at, const char *t
     }
     note_use(&from, S_ISREG(from.self.stx_mode) ? READS : ASKS_LINK, false);
     note_use(&to, ASKS_LINK, false);
+    note_untracked_change(&from);
+    note_untracked_change(&to);
     if (is_folder(&from))
         remember_folder("", 0);
     if (own_call && is_folder(&from))
@@ -492,8 +496,10 @@ static bool needs_keeping(const Site *site) {
 int before_truncation(Call *call, const char *path, long size) {
     Site site;
     int found = enter(call, &site, AT_FDCWD, path, FOLLOW);
-    if (found > 0 && exists(&site))
+    if (found > 0 && exists(&site)) {
         note_use(&site, READS, false);
+        note_untracked_change(&site);
+    }
     if (found > 0 && size >= 0 && needs_keeping(&site)) {
         keep_tail(call, &site, size);
         call->path = path, call->ending = ENDS_TRUNCATION;
@@ -517,6 +523,9 @@ int before_open(Call *call, int at, const char *path, int flags) {
     if (!(flags & O_TRUNC) && !is_exclusive && !only_appends)
         note_look(AT_FDCWD, site.path, UPDATES);
     note_use(&site, flags & O_TRUNC ? ASKS : READS, only_appends);
+    const Inode *known = site.is_tracked || !exists(&site) ? NULL : find_inode(&site.self);
+    if (!known || !known->is_output)
+        note_untracked_change(&site);
     if (!site.is_tracked && !needs_keeping(&site))
         return 0;
     if (!exists(&site)) {

@@ -129,6 +129,9 @@ static void note_found(const Site *site, How how) {
         !self->stx_mode || (how == LISTS ? S_ISDIR(self->stx_mode) : S_ISREG(self->stx_mode));
     /* An empty file may be new only since it was opened to add to. */
     bool is_own = self->stx_mode && is_new(self, LOG) && (how != READS || self->stx_size);
+    if (site->is_tracked && is_own && how == LISTS && head->notes_gone && !own_looks &&
+        is_first(OWN_LISTING, site->path, 0))
+        add_record(LOG, OWN_LISTING, site->path, (Facts){0});
     if (!site->is_tracked || !is_plain || is_own || !is_first(LOOK, site->path, how))
         return;
     shared->misses += how == ASKS;
@@ -232,11 +235,28 @@ void note_loaded_libraries(void) {
     dl_iterate_phdr(note_loaded, NULL);
 }
 
-static void end_if_rehearsal(void) {
+void end_if_rehearsal(void) {
     if (!head || !head->rehearser)
         return;
     RAW(kill, head->rehearser, SIGKILL);
     RAW(kill, subject ? subject : RAW(getpid), SIGKILL);
+}
+
+static long birth_of(const char *path) {
+    struct statx status = {0};
+    RAW(statx, AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, STATX_BTIME | STATX_MTIME, &status);
+    return nanoseconds_of(status.stx_mask & STATX_BTIME ? status.stx_btime : status.stx_mtime);
+}
+
+/* Before a call that may change what is at a site. If that is untracked, no undo will reach it. */
+void note_untracked_change(const Site *site) {
+    if (site->is_tracked || own_looks || is_ignored(site->path))
+        return;
+    if (head->rehearser && site->self.stx_mode && site->self.stx_size &&
+        birth_of(site->path) <= birth_of(run_folder()))
+        end_if_rehearsal();
+    if (is_first(NOT_UNDONE, "", 0))
+        add_record(LOG, NOT_UNDONE, site->path, (Facts){0});
 }
 
 void note_unseen(const char *path, const char *reason) {

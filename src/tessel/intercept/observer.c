@@ -8,7 +8,7 @@
 enum { FIRST_HOLD = 100 }; /* Above the descriptors that programs choose by number. */
 
 THREADS_OWN int log_pauses;
-static THREADS_OWN int own_looks; /* While Tessel itself looks, what it asks about is not noted. */
+THREADS_OWN int own_looks; /* While Tessel itself looks, what it asks about is not noted. */
 THREADS_OWN long childs_call; /* The recorded call that this thread's new programs belong to. */
 bool is_script;               /* Or a fork of it. */
 
@@ -354,7 +354,10 @@ void tessel_log_remember(const char *path) {
 }
 
 void tessel_log_look(const char *path, int how) {
+    int own = own_looks;
+    own_looks = 0; /* It is a task's. */
     note_look(AT_FDCWD, path, how);
+    own_looks = own;
     if (how == ASKS || RAW(faccessat, AT_FDCWD, path, F_OK) == -ENOENT)
         note_miss(AT_FDCWD, path);
 }

@@ -43,6 +43,7 @@ typedef struct {
     int64_t open_calls; /* The latest, while any runs. CALLS then also gets the uses of call 0. */
     int64_t lease, haste; /* When those end, by the file system's clock. See `leases.c`. */
     int64_t rehearser; /* The script's process, if the run must do nothing that cannot be undone. */
+    int64_t is_full;   /* The watcher's word: the store takes the room that the job needs. */
     _Alignas(1024) char unkept[HEAD_BYTES - 1024]; /* The path that made it give up. */
 } Head;
 
@@ -79,6 +80,8 @@ enum {
     LIBRARY = 'L',   /* One that was loaded. */
     UNSEEN = 'u',    /* The reason why the changes at a path, or by a program, are not known. */
     PRESENT = 'e',   /* It was only asked about, and was there. */
+    OWN_LISTING = 'D', /* A new folder was listed. */
+    NOT_UNDONE = 'U', /* The first untracked file that was changed. */
     CONNECTED = 'c', /* Whether by a program, whether by a later thread; the program. */
 };
 
@@ -377,6 +380,8 @@ void note_library_file(const char *path);
 void note_loaded_libraries(void);
 extern THREADS_OWN bool has_loaded; /* Since this thread last called that. */
 void note_unseen(const char *path, const char *reason);
+void note_untracked_change(const Site *site);
+void end_if_rehearsal(void);
 void note_listener(int socket);
 bool names_accounts(const char *address);
 void note_connection(Call *call, int socket, const struct sockaddr *address, socklen_t size);
@@ -409,6 +414,6 @@ void release_run(const int holds[2]);
 void write_log_address(char *text, const int holds[2]);
 bool can_observe(const char *path);
 void expect_inherited_writes(void);
-extern THREADS_OWN int log_pauses;
+extern THREADS_OWN int log_pauses, own_looks;
 
 #pragma GCC visibility pop

@@ -176,8 +176,12 @@ def changed_by_others(run: str, paths: Iterable[str], *, or_added: bool = True) 
     Nothing is known on another machine, or to a process that belongs to a run.
     """
     with _looking_on(run) as can_tell:
-        has_changed = _library.tessel_log_has_changed
-        return [path for path in paths if can_tell and has_changed(os.fsencode(path), or_added)]
+        return [path for path in paths if can_tell and has_changed(path, or_added=or_added)]
+
+
+def has_changed(path: str, *, or_added: bool = True) -> bool:
+    """Ask the same about this process's own run."""
+    return bool(_library.tessel_log_has_changed(os.fsencode(path), or_added))
 
 
 def mapped(run: str, paths: Iterable[str]) -> list[str]:

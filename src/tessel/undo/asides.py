@@ -9,9 +9,11 @@ A file's place in the store spells its path. So the rename is its own record, an
 import itertools
 import os
 import stat
+from collections.abc import Container, Iterator
 from contextlib import suppress
 
-from tessel.undo import files
+from tessel.system import renames
+from tessel.undo import files, machines
 from tessel.undo.jobs import LoggedRun
 from tessel.undo.records import BEGUN, Kind, Record
 
@@ -70,32 +72,57 @@ def log_unrecorded(run: LoggedRun) -> None:
 def put_back(run: LoggedRun) -> set[str]:
     """Do so after a run's end, as a change of that run. Return the paths that may have changed."""
     items = {run.relocate(path): run.relocate(item) for path, item in run.noted(LIST)}
-    waiting = {
+    back = {
         path: status
         for path, item in items.items()
         if (status := files.status_of(item))
         and is_placeholder(path)
         and run.relocate(os.readlink(path)).startswith(item)  # Or it is another job's.
     }
-    if waiting:
+    if back:
         run.log.append(
             Record(Kind.MOVED, items[path], status.st_ino, other=path, state=BEGUN)
-            for path, status in waiting.items()
+            for path, status in back.items()
         )
-    for path in waiting:
+    for path in back:
         with suppress(PermissionError):
             if is_placeholder(path) and files.is_folder(items[path]):
                 os.unlink(path)
             os.rename(items[path], path)
-    gone = (item for path, item in items.items() if not files.exists(path))
-    if strays := set(filter(files.exists, gone)):
-        _follow_renames(run, strays)
-    return set(waiting)
+    follow_renames(run)
+    return set(back)
 
 
-def _follow_renames(run: LoggedRun, items: set[str]) -> None:
-    """A stranger has renamed their folders. With no record of this, an undo leaves them there."""
-    for path, status in files.walk(run.index.directory):
+def waiting(run: LoggedRun) -> dict[str, str]:
+    """Return the files in the store that nothing has replaced, each with its path."""
+    spent = set(map(run.relocate, run.noted(SPENT)))
+    items = {run.relocate(item): run.relocate(path) for path, item in run.noted(LIST)}
+    return {item: path for item, path in items.items() if item not in spent and files.exists(item)}
+
+
+def follow_renames(run: LoggedRun) -> dict[str, str]:
+    """Put back those whose folders a stranger has renamed. Return any with no folder to go to."""
+    strays = {item: path for item, path in waiting(run).items() if not files.exists(path)}
+    for folder in filter(files.is_folder, _places_of(run.index.directory) if strays else ()):
+        if machines.is_same(machines.identity_of(folder), run.index.identity):
+            _replace_placeholders(run, folder, strays)
+            break
+    homeless = (item for item, path in strays.items() if not files.exists(os.path.dirname(path)))
+    return {item: strays[item] for item in filter(files.exists, homeless)}
+
+
+def _places_of(directory: str) -> Iterator[str]:
+    yield directory
+    yield from files.upwards(os.path.realpath("/proc/self/cwd"))
+    for folder in itertools.takewhile(
+        lambda each: not files.exists(each), files.upwards(directory)
+    ):
+        yield from renames.new_places(directory, folder)
+
+
+def _replace_placeholders(run: LoggedRun, folder: str, items: Container[str]) -> None:
+    """With no record of this, an undo leaves the files there."""
+    for path, status in files.walk(folder):
         if stat.S_ISLNK(status.st_mode) and is_placeholder(path):
             item = os.readlink(path).removesuffix(placeholder_for(""))
             if item in items:

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from dataclasses import replace
 from os import stat_result
 
-from tessel.undo import applying, asides, files, plans, rows, seals, stores
+from tessel.undo import applying, asides, files, neighbours, plans, rows, seals, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import EXEMPT, LoggedRun
 from tessel.undo.metadata import Metadata
@@ -38,7 +38,7 @@ def plan_undo(
             f"the stopped job changed {path}, and its original is missing from {image}. Put it"
             f" there, or put the original at its own path and add --keep {path}"
         )
-    survey = _Survey(model, seal)
+    survey = _Survey(run, records, model, seal)
     changed = survey.changed | _changed_meanwhile(records)
     removed = survey.removed() | model.vanished
     changed, removed, unsure = (
@@ -46,6 +46,7 @@ def plan_undo(
         for paths in (changed - set(doubtful), removed, doubtful)
     )
     late_rows = _late_rows(records, seal, changed & {node.now for node in model.nodes})
+    late_rows |= {path: start for path, start in survey.late_rows.items() if path in changed}
     if not choice.undo:
         added = changed - seal.paths.keys() - set(seal.edited) - changed_paths(records)
         added -= {node.now for node in model.nodes}  # The rest lie in folders that are to go.
@@ -190,7 +191,9 @@ def _changed_meanwhile(records: list[Record]) -> set[str]:
 class _Survey:
     """Compares the disk with the seal."""
 
-    def __init__(self, model: Rewound, seal: Seal) -> None:
+    def __init__(self, run: LoggedRun, records: list[Record], model: Rewound, seal: Seal) -> None:
+        self._run, self._records = run, records
+        self.late_rows: dict[str, int] = {}  #: See `Plan.late_rows`.
         self.changed: set[str] = set()
         self.own_rows: dict[str, list[rows.Span]] = {}
         self._model, self._seal, self._unchanged = model, seal, set(seal.unchanged)
@@ -219,7 +222,9 @@ class _Survey:
     def _differs(self, path: str, status: stat_result) -> bool:
         if sealed := self._seal.paths.get(path):
             return not sealed.is_at(path, status)
-        return not stat.S_ISDIR(status.st_mode) and not asides.is_placeholder(path)
+        if stat.S_ISDIR(status.st_mode):
+            return not files.names_in(path)  # Otherwise what it holds is named.
+        return not asides.is_placeholder(path)
 
     def _finds_rows(self, node: Node, is_same: bool) -> bool:
         assert node.status
@@ -230,13 +235,27 @@ class _Survey:
             spans = []  # The user has taken them out.
         if spans is None:
             return False
-        is_all_ours = not rows.gaps(spans, 0, node.status.st_size)
-        if not (node.then or is_all_ours or self._model.is_free(node.now)):
+        theirs = rows.gaps(spans, 0, node.status.st_size)
+        if theirs and not (node.then or self._model.is_free(node.now)):
             return False  # The others' rows have no file to stay in.
+        if theirs and theirs[0][0] and not (node.size and node.size.a):
+            if not self._may_come_first(node.now, spans):
+                return False
         self.own_rows[node.now] = spans
         if not is_same and not spans:
             node.time_ns = None
         return True
+
+    def _may_come_first(self, path: str, own: list[rows.Span]) -> bool:
+        """Ask about others' rows in a table that the run began, perhaps with a header.
+
+        They follow the next run's instead, unless their own job has yet to find them there.
+        """
+        if len(own) == 1 and path not in neighbours.tables_of_others(self._run):
+            self.late_rows[path] = own[0][1]
+            return False
+        looks = (each for each in self._records if each.kind == Kind.LOOK)
+        return not any(each.path == path and each.a == Look.MISSED for each in looks)
 
     def _is_original(self, path: str) -> bool:
         """Whether the user has put back what the undo would."""

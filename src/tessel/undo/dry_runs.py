@@ -13,7 +13,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tessel.system.removal import discard_folder
-from tessel.undo import applying, conflicts, flags, folder_times, resuming, survivors, tidying
+from tessel.undo import (
+    applying,
+    conflicts,
+    flags,
+    folder_times,
+    neighbours,
+    resuming,
+    survivors,
+    tidying,
+)
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import Index, Job, LoggedRun, State, locked
 from tessel.undo.records import Head
@@ -75,7 +84,7 @@ def _restore(index: Index, before: _Before, notify: Notify) -> None:
             resuming.complete_steps(index, notify)
             run.entry.state = entries[run.entry.number].state  # Only one may stand.
     if not entries:
-        tidying.remove_job(index)
+        tidying.remove_job(index, notify)
         return
     stores = {store for run in added for store in (*run.other_stores(), run.folder)}
     index = replace(index, runs=entries)
@@ -90,6 +99,7 @@ def _undo(run: LoggedRun, notify: Notify) -> None:
     plan = conflicts.plan_undo(run, resuming.sealed(run), Choice(), lambda _: None)
     if theirs := [*plan.foreign, *plan.late_rows]:
         raise Refused(f"someone else has changed {named(set(theirs))} meanwhile")
+    neighbours.check(run, plan)
     applying.start_undo(run, plan)
     run.index.save()
     resuming.complete_steps(run.index, notify)

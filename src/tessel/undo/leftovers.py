@@ -7,10 +7,13 @@ random names. Each step can be repeated, so after a kill the rest is done in the
 
 import os
 import re
+import shutil
 import stat
 import tempfile
 from collections.abc import Collection, Iterator
 from contextlib import suppress
+from functools import cached_property
+from itertools import chain
 from os import lstat
 
 from tessel.undo import applying, asides, files, looks, plans, rows, stores
@@ -20,9 +23,11 @@ from tessel.undo.jobs import Index, LoggedRun, State
 from tessel.undo.metadata import open_up
 from tessel.undo.plans import Plan, Rewrite
 from tessel.undo.records import DESTRUCTIVE, Head, Kind
+from tessel.undo.rewinding import Node, Rewound
 from tessel.undo.saving import Saver
 
 _DRAFT = re.compile(r"\.tessel-[0-9a-f]{16}.*")  # Of a task's output, on its way to its path.
+_IN_PART = ".changed-blocks"  # Ends the name of a saved file that has zeros in place of the rest.
 _RETURNING = ".returning"  # Ends the name of bytes that may be partly back in their file.
 
 
@@ -58,12 +63,16 @@ def settle(
 ) -> None:
     """`others` are the numbers of runs whose files return in another way; see `members`."""
     saver, returned = Saver(index.id), list[str]()
+    settlings = []
     for run, plan in undone_plans(index):
         is_edited = may_return and looks.is_edited_since(run) and not run.entry.is_withdrawn
         is_edited &= run.entry.number not in others
-        _Settling(index, plan, standing_after(run), saver, returned, is_edited=is_edited).settle()
+        settlings.append(_Settling(run, plan, saver, returned, is_edited=is_edited))
+        settlings[-1].settle_bytes()  # They are made whole from files that may be replaced below.
         if plan.kept:
             _save_originals(run, saver, plan.kept)
+    for each in settlings:
+        each.settle()
     files.sync(each for path in returned for each in files.upwards(path))
     if returned:
         notify(f"this run did not make {named(returned)}, so an earlier run's is back in place")
@@ -111,25 +120,59 @@ def _fill(image: str, source: str, spans: list[rows.Span]) -> None:
             files.copy_range(source, file.fileno(), start, stop, start)
 
 
+def _has_changes_of(rewrite: Rewrite) -> bool:
+    """Whether a file has again each byte that its undone run had changed or added."""
+    path, later = rewrite.now, rewrite.later
+    if not files.is_file(path) or not os.access(path, os.R_OK):
+        return False
+    if lstat(path).st_size < rewrite.size:
+        return False
+    imaged = [block[1:] for block in rewrite.blocks]
+    added = (gap for span in rewrite.lost for gap in rows.gaps(imaged, *span))
+    if not all(files.share_bytes(later, path, *span) for span in added):
+        return False
+    for image, start, stop in rewrite.blocks:
+        versions = (
+            files.read(each, start, min(stop, rewrite.size)) for each in (image, later, path)
+        )
+        for old, left, now in zip(*versions, strict=True):
+            if left != now and _differences(old, left) & _differences(left, now):
+                return False
+    return True
+
+
+def _differences(one: bytes, other: bytes) -> int:
+    """Return a mask with a bit for each place at which they differ."""
+    mixed = (int.from_bytes(one) ^ int.from_bytes(other)).to_bytes(len(one))
+    return int.from_bytes(mixed.translate(b"\0".ljust(256, b"\1")))
+
+
 class _Settling:
     """The leftovers of one run."""
 
     def __init__(
         self,
-        index: Index,
+        run: LoggedRun,
         plan: Plan,
-        later: list[LoggedRun],
         saver: Saver,
         returned: list[str],
         *,
         is_edited: bool,
     ) -> None:
         self._plan, self._saver, self._returned, self._is_edited = plan, saver, returned, is_edited
-        self._directory, self._foreign = index.directory, set(plan.foreign)
+        self._directory, self._foreign = run.index.directory, set(plan.foreign)
+        self._runs = later = standing_after(run)
         self._later = Footprint(later, plan)
         self._replaced = set[str]()  # Folders, judged while they were whole.
         self._restored = {move.then for move in plan.moves if move.then}
         self._has_whole_logs = not any(run.log[Head.GAVE_UP] for run in later)
+
+    def settle_bytes(self) -> None:
+        for rewrite in self._plan.rewrites:
+            if files.exists(rewrite.later):
+                self._settle_bytes(rewrite)
+            if files.exists(rewrite.later + _RETURNING):
+                self._returned.append(rewrite.then)
 
     def settle(self) -> None:
         for move in self._plan.leftovers():
@@ -137,13 +180,10 @@ class _Settling:
                 self._add_late_rows(move.slot, move.now)
                 self._settle(move.slot, move.now)
         for rewrite in self._plan.rewrites:
-            if files.exists(rewrite.later):
-                self._settle_bytes(rewrite)
             if files.exists(later := rewrite.later + _RETURNING):
                 applying.write_later(rewrite._replace(later=later), rewrite.then)
                 files.sync([rewrite.then])
                 os.unlink(later)
-                self._returned.append(rewrite.then)
 
     def _settle(self, item: str, path: str) -> None:
         if _DRAFT.fullmatch(os.path.basename(path)):
@@ -152,15 +192,16 @@ class _Settling:
             return self._settle_folder(item, path)
         if asides.is_placeholder(item) or files.starts_with(path, item):
             return
-        if path in self._later.removed and path not in self._foreign and not files.exists(path):
+        is_own = path not in self._foreign and not self._plan.kept
+        if is_own and path in self._later.removed and not files.exists(path):
             return  # A later run has made it again, and has then removed it.
         if self._returns(item, path):
             if files.exists(path):
-                self._saver.save(path, path, stores.root_of(item))
+                self._saver.drop(path, path, stores.root_of(item))
             with suppress(PermissionError, NotADirectoryError, FileExistsError):
                 files.move(item, path)
                 return self._returned.append(path)
-        self._saver.save(item, path)
+        self._saver.drop(item, path)
 
     def _settle_folder(self, item: str, path: str) -> None:
         mode, is_missing = stat.S_IMODE(lstat(item).st_mode), not files.exists(path)
@@ -195,7 +236,6 @@ class _Settling:
     def _settle_bytes(self, rewrite: Rewrite) -> None:
         path, later = rewrite.then, rewrite.later
         self._add_late_rows(later, rewrite.now)
-        kept = rows.gaps(rewrite.lost, 0, rewrite.size)
         is_untouched = not self._later.has_dealt_with(path) and files.is_file(path)
         is_untouched = is_untouched and path not in self._returned
         is_unused = is_untouched and path not in self._later.read and path not in self._foreign
@@ -206,12 +246,32 @@ class _Settling:
             files.sync_names([later])
         elif not rewrite.blocks and rewrite.now not in self._foreign:
             own = rows.gaps(rewrite.theirs, rewrite.cut, rewrite.size)
-            if not rows.are_in(path, later, own):
-                self._save_rows(rewrite, own)
-        elif is_untouched or not kept:
-            _fill(later, path, kept)
-            if not files.starts_with(path, later):
-                self._saver.save(later, rewrite.now)
+            absent = [
+                spans for spans in (own, rewrite.theirs) if not rows.are_in(path, later, spans)
+            ]
+            if spans := sorted(chain(*absent)):
+                self._save_rows(rewrite, spans)
+        elif not _has_changes_of(rewrite):
+            self._save_whole(rewrite)
+
+    def _save_whole(self, rewrite: Rewrite) -> None:
+        """The store has only the blocks that the run changed. The rest are the original's."""
+        kept, later = rows.gaps(rewrite.lost, 0, rewrite.size), rewrite.later
+        original = self._originals.get(rewrite.then) or Node(rewrite.then)
+        is_known = self._has_whole_logs and files.is_file(original.now)
+        if kept and not (is_known and shutil.disk_usage(later).free > 2 * rewrite.size):
+            return self._saver.drop(later, rewrite.now + _IN_PART)
+        _fill(later, original.now, kept)
+        for image, start, stop in original.blocks if kept else ():
+            _fill(later, image, rows.gaps(rewrite.lost, start, min(stop, rewrite.size)))
+        return self._saver.drop(later, rewrite.now)
+
+    @cached_property
+    def _originals(self) -> dict[str, Node]:
+        """The files that the later runs have changed, by the paths at which they found them."""
+        records = [each for run in self._runs for each in run.records()]
+        model = Rewound(records, is_copy=any(run.is_copy for run in self._runs))
+        return {node.then: node for node in model.nodes} | dict.fromkeys(model.lost, Node(""))
 
     def _add_late_rows(self, item: str, path: str) -> None:
         """They were added after the job's last change, and so they are again."""

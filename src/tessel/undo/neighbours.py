@@ -3,11 +3,12 @@
 import fcntl
 import os
 import signal
-from collections.abc import Callable, Iterator
+import stat
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
 from tessel.intercept import observer
-from tessel.undo import files, stores, survivors
+from tessel.undo import files, leftovers, stores, survivors
 from tessel.undo.choices import Notify, Refused, named
 from tessel.undo.jobs import Index, Job, LoggedRun
 from tessel.undo.plans import Plan
@@ -15,18 +16,55 @@ from tessel.undo.records import CHANGES, DESTRUCTIVE, Kind, changed_paths
 
 
 def check(run: LoggedRun, plan: Plan) -> None:
-    """Refuse to cut a file that another is writing.
+    """Refuse to cut or take away what another is writing.
 
-    Rows that it appends at that moment would be lost, and the offsets in its log would be wrong.
+    What it writes from then on would be lost, and its log would be wrong.
     """
-    if not (paths := {each.now for each in plan.rewrites}):
+    paths = {each.now for each in plan.rewrites}
+    for move in plan.leftovers():
+        found = (path for path, _ in files.walk(move.now))
+        paths.update(path for path in found if leftovers.is_work(path, path, run.index.directory))
+    if not paths:
         return
-    for other in _live_runs(run):
-        writes = (each.path for each in other.records() if each.kind in (Kind.SIZE, Kind.ROWS))
-        for path in paths.intersection(writes):
+    for other in filter(_is_live, _standing_runs(run)):
+        kinds = Kind.SIZE, Kind.ROWS, Kind.NEW
+        for path in paths.intersection(e.path for e in other.records() if e.kind in kinds):
             raise _busy(path, f"the job {other.index.title!r}")
-    for path in filter(is_open_to_write, paths - set(files.outputs())):
+    for path in written_by_others(paths - set(files.outputs()), lambda: [os.getpid()]):
         raise _busy(path, "another program")
+
+
+def written_by_others(paths: Iterable[str], own: Callable[[], Iterable[int]]) -> set[str]:
+    """Return the files that any but the `own` processes are known to have open to write."""
+    busy = (path for path in filter(files.is_file, paths) if not _is_idle(path))
+    suspects = {path: (s.st_dev, s.st_ino) for path in busy if (s := files.status_of(path))}
+    if not suspects:
+        return set()
+    writers, ours = _writers(), set(own())
+    return {
+        path
+        for path, file in suspects.items()
+        if (writers[file] - ours if file in writers else is_open_to_write(path))
+    }
+
+
+def _writers() -> dict[tuple[int, int], set[int]]:
+    """Return the processes that can be seen to have each file open to write."""
+    found: dict[tuple[int, int], set[int]] = {}
+    for process in filter(str.isdigit, files.names_in("/proc")):
+        with suppress(OSError):
+            for link in os.scandir(f"/proc/{process}/fd"):
+                with suppress(OSError):
+                    if link.stat(follow_symlinks=False).st_mode & stat.S_IWUSR:
+                        file = link.stat()
+                        found.setdefault((file.st_dev, file.st_ino), set()).add(int(process))
+    return found
+
+
+def tables_of_others(run: LoggedRun) -> set[str]:
+    """Return the files from which other unfinished jobs have yet to take their rows."""
+    records = (each for other in _standing_runs(run) for each in other.records())
+    return {each.path for each in records if each.kind == Kind.ROWS}
 
 
 def updated_by(job: Job, is_wanted: Callable[[str], bool]) -> dict[str, str]:
@@ -83,13 +121,22 @@ def _busy(path: str, writer: str) -> Refused:
     )
 
 
-def _live_runs(run: LoggedRun) -> Iterator[LoggedRun]:
+def _standing_runs(run: LoggedRun) -> Iterator[LoggedRun]:
     root = stores.root_of(run.folder)
     for folder in {f"{root}/{name}" for name in files.names_in(root)} - {run.index.folder}:
         with suppress(OSError, Refused):
-            other = index.standing() if (index := Index.load(folder)) else None
-            if other and not files.exists(f"{other.folder}/ended"):
-                yield from [other] * survivors.is_held(f"{other.folder}/alive")
+            if (index := Index.load(folder)) and (other := index.standing()):
+                yield other
+
+
+def _is_live(run: LoggedRun) -> bool:
+    return not files.exists(f"{run.folder}/ended") and survivors.is_held(f"{run.folder}/alive")
+
+
+def _is_idle(path: str) -> bool:
+    with suppress(OSError), open(path, "rb") as file:
+        return _can_lease(file.fileno())
+    return False
 
 
 def is_open_to_write(path: str) -> bool:

@@ -18,6 +18,7 @@ from tessel.undo import (
     members,
     neighbours,
     resuming,
+    room,
     stores,
     survivors,
     tidying,
@@ -65,6 +66,7 @@ def begin(
         try:
             logged.log[Head.NOTES_GONE] = logged.entry.number > 0
             logged.log[Head.REHEARSER] = os.getpid() if choice.dry_run else 0
+            room.prepare(logged)
             index.save()
             flags.put_up(job, index)
             run = Run(logged, notify, choice)
@@ -219,10 +221,11 @@ def _close(index: Index, choice: Choice, notify: Notify) -> None:
     """End a job that is given up, or complete a commit that was cut off."""
     if not index.is_finished:
         resuming.keep(index, choice, notify)
-        leftovers.save_originals(index, notify)
     leftovers.settle(index, notify, may_return=index.is_finished)
+    if not index.is_finished:
+        leftovers.save_originals(index, notify)
     ending = next((name for name in files.names_in(index.folder) if name.startswith(ENDING)), "")
-    tidying.remove_job(index, but_for=f"{index.folder}/{ending}" if index.is_finished else "")
+    tidying.remove_job(index, notify, but_for=f"{index.folder}/{ending}" * index.is_finished)
 
 
 def _check_ending(folder: str, choice: Choice, open_id: str = "") -> None:

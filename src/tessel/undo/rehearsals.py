@@ -41,4 +41,4 @@ def taking_back(job: Job, notify: Notify) -> Iterator[set[str]]:
             index.is_finished = True
             if any(plan.foreign or plan.late_rows for _, plan in leftovers.undone_plans(index)):
                 leftovers.settle(index, notify, may_return=False)
-            tidying.remove_job(index)
+            tidying.remove_job(index, notify)

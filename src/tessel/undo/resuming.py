@@ -34,6 +34,7 @@ def complete_steps(index: Index, notify: Notify) -> None:
         for state in State.UNDOING, State.REDOING:
             for run in index.logged():
                 if run.entry.state == state:
+                    room.give_back(run, notify)
                     applying.complete(run, saver)
     finally:
         saver.report(notify)
@@ -91,13 +92,13 @@ def _undo(run: LoggedRun, choice: Choice, notify: Notify, variables: str) -> boo
         raise Refused(f"{reason}. {AS_THEY_ARE}")
     folder_times.note_before_undo(run)
     seal = sealed(run)
+    choice = side_files.kept_along(run, choice)
     outside.check(run, seal, choice, notify)
     side_files.put_back(run, seal, choice, notify)
     is_edited = looks.has_edited_input(run, seal)
     others = members.others_paths(run, seal, variables, choice)
     plan = conflicts.plan_undo(run, seal, choice, notify, others)
-    if not choice.undo:
-        neighbours.check(run, plan)
+    neighbours.check(run, plan)
     _warn_of_circles(run, seal, notify)
     applying.start_undo(run, plan)
     index.save()
@@ -161,6 +162,7 @@ def sealed(run: LoggedRun) -> Seal:
     is_restored = not machines.is_same(machines.identity_of(run.folder), run.entry.identities[1])
     if is_restored and not run.is_copy and not files.exists(f"{run.folder}/ended"):
         raise finding.stale(run.index)  # It was copied while the run was alive.
+    room.release(run)
     seal = seals.make(run)
     run.log.sync()
     seals.save(run, seal)

@@ -11,6 +11,7 @@ import shutil
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import closing, suppress
+from dataclasses import replace
 
 from tessel.system.removal import remove
 from tessel.undo import files, neighbours, stores
@@ -47,6 +48,29 @@ def keep(run: LoggedRun, seal: Seal) -> None:
         remove(folder)
     if kept:
         files.store(f"{run.folder}/{_FOLDER}/list", kept)
+
+
+def kept_along(run: LoggedRun, choice: Choice) -> Choice:
+    """Add a kept database's side files, which are part of it. Ask about any that only may be."""
+    if not choice.kept_paths:
+        return choice
+    records, kept = run.records(), list(choice.kept_paths)
+    updated = {each.path for each in records if (each.kind, each.a) == (Kind.LOOK, Look.UPDATED)}
+    changed = changed_paths(records)
+    for main in filter(files.is_file, choice.kept_paths):
+        folder = os.path.dirname(main)
+        beside = (f"{folder}/{name}" for name in files.names_in(folder))
+        for side in _by_main_file(changed | {p for p in beside if files.is_within(p, changed)})[
+            main
+        ]:
+            if side.endswith((*_OF_SQLITE, "-shm", ".wal")):
+                kept.append(side)
+            elif main in updated and files.is_file(side) and not (side in kept or choice.undo):
+                raise Refused(
+                    f"the stopped job changed {side}, which may hold a part of {main}. To keep that"
+                    f" too, add --keep {side}. To undo it, add --undo"
+                )
+    return replace(choice, kept_paths=kept)
 
 
 def put_back(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:

@@ -8,12 +8,23 @@ first log covers it as it does any other, and it needs no recovery of its own.
 import itertools
 import os
 from collections.abc import Callable, Collection, Mapping
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from tessel.intercept import observer
-from tessel.undo import applying, asides, files, plans, rows
-from tessel.undo.choices import Notify
+from tessel.undo import (
+    applying,
+    asides,
+    files,
+    leftovers,
+    neighbours,
+    plans,
+    rows,
+    seals,
+    survivors,
+)
+from tessel.undo.choices import Notify, named
 from tessel.undo.jobs import LoggedRun
 from tessel.undo.records import FAILED, Head, Kind, Log, Record, changed_paths
 from tessel.undo.rewinding import Rewound
@@ -64,7 +75,13 @@ class Steps:
         appends = rows.Appends(whole)
         with observer.paused():
             parts = _Parts(later, stays, unwritten, appends)
-        model = Rewound(list(parts.going.values()), spare, kept_before=parts.kept_before)
+        going = list(parts.going.values())
+        model = Rewound(going, spare, kept_before=parts.kept_before)
+        with observer.paused():
+            theirs = self._strangers(model, whole, appends)
+        if theirs:
+            model = Rewound(going, {*spare, *theirs}, kept_before=parts.kept_before)
+            self._notify(f"someone else has made, changed or opened {named(theirs)}, which stays")
         if self._run.log[Head.STEPS_LOST] >= mark or self._run.log[Head.GAVE_UP] or model.lost:
             self._notify("the script's changes after the call that failed stay, for lack of room")
             return set()
@@ -89,6 +106,27 @@ class Steps:
                 with open(path, "ab") as file:
                     file.write(text)
         return set(filter(files.exists, changed_paths(model.passed_over)))
+
+    def _strangers(self, model: Rewound, whole: list[Record], appends: rows.Appends) -> set[str]:
+        """Return the paths at which going back would take away someone else's work."""
+        edited = {each.path for each in whole if each.kind == Kind.FOREIGN}
+        shared = {each.inode % 2**64 for each in whole if each.kind == Kind.THEIRS}
+        found, paths = set[str](), set[str]()
+        for node in model.nodes:
+            keeps_rows = node.then and rows.is_appended(node) and appends.is_exact(node)
+            for path, status in seals.subjects(node):
+                paths.add(path)
+                has_rows = status.st_ino in shared and not keeps_rows
+                if (
+                    path in edited
+                    or has_rows
+                    or observer.has_changed(path, or_added=not keeps_rows)
+                ):
+                    found.add(path)
+        own = partial(survivors.holders, f"{self._run.folder}/alive")
+        found |= neighbours.written_by_others(paths - found, own)
+        directory = self._run.index.directory
+        return {p for p in found if not stores.is_inside(p) and leftovers.is_work(p, p, directory)}
 
 
 class _Parts:

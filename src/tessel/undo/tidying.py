@@ -8,9 +8,11 @@ from pathlib import Path
 from tessel.intercept.layout import HEAD_BYTES
 from tessel.intercept.preload import loaded
 from tessel.system.removal import discard_folder, remove
-from tessel.undo import files, flags, stores
-from tessel.undo.jobs import Index, Job, LoggedRun, locked
+from tessel.undo import asides, files, flags, stores
+from tessel.undo.choices import Notify
+from tessel.undo.jobs import Index, Job, LoggedRun, State, locked
 from tessel.undo.records import Head, Kind
+from tessel.undo.saving import Saver
 from tessel.undo.survivors import TAKEN
 
 SCRATCH = "scratch"  #: A folder in each of a run's stores.
@@ -44,8 +46,13 @@ def shrink(run: LoggedRun) -> None:
             os.unlink(path)
 
 
-def remove_job(index: Index, *, but_for: str = "") -> None:
+def remove_job(index: Index, notify: Notify, *, but_for: str = "") -> None:
     """Take down a finished job's flag, and remove its stores. The file `but_for` may stay."""
+    saver = Saver(index.id)
+    for run in (each for each in index.logged() if each.entry.state != State.UNDONE):
+        for item, path in asides.waiting(run).items():
+            saver.drop(item, path)
+    saver.report(notify)
     with suppress(FileNotFoundError):
         flags.take_down(Job(index.directory, index.title))
     for store in {store for run in index.logged() for store in run.other_stores()}:
