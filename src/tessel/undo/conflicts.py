@@ -238,9 +238,9 @@ class _Survey:
         theirs = rows.gaps(spans, 0, node.status.st_size)
         if theirs and not (node.then or self._model.is_free(node.now)):
             return False  # The others' rows have no file to stay in.
-        if theirs and theirs[0][0] and not (node.size and node.size.a):
-            if not self._may_come_first(node.now, spans):
-                return False
+        was_begun = theirs and theirs[0][0] and not (node.size and node.size.a)
+        if was_begun and not self._may_come_first(node.now, spans):
+            return False
         self.own_rows[node.now] = spans
         if not is_same and not spans:
             node.time_ns = None

@@ -22,6 +22,7 @@ from tessel.undo import (
     plans,
     rows,
     seals,
+    stores,
     survivors,
 )
 from tessel.undo.choices import Notify, named
