@@ -108,7 +108,10 @@ class Embedded:
         self.dismiss(discard=discard, keep=keep)
         self._supervisor.wait()
         if discard:
-            _remove(self.path)
+            from tessel.intercept import observer  # Only a script's process has loaded it.
+
+            with observer.paused():
+                _remove(self.path)
         os.close(self._lock)
         if keep:
             drop_surplus()

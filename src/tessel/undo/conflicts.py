@@ -6,7 +6,7 @@ from collections.abc import Collection
 from dataclasses import replace
 from os import stat_result
 
-from tessel.undo import applying, asides, files, neighbours, plans, rows, seals, stores
+from tessel.undo import applying, asides, files, neighbours, outside, plans, rows, seals, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import EXEMPT, LoggedRun
 from tessel.undo.metadata import Metadata
@@ -249,9 +249,11 @@ class _Survey:
     def _may_come_first(self, path: str, own: list[rows.Span]) -> bool:
         """Ask about others' rows in a table that the run began, perhaps with a header.
 
-        They follow the next run's instead, unless their own job has yet to find them there.
+        They follow the next run's instead, unless their own job has yet to find them there, or
+        they may be the run's own unseen work.
         """
-        if len(own) == 1 and path not in neighbours.tables_of_others(self._run):
+        must_stay = outside.has_effects(self._run) or path in neighbours.tables_of_others(self._run)
+        if len(own) == 1 and not must_stay:
             self.late_rows[path] = own[0][1]
             return False
         looks = (each for each in self._records if each.kind == Kind.LOOK)
