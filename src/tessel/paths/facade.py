@@ -87,6 +87,7 @@ class Files:
         self._stopped_at = 0
         self._spent: dict[str, int] = {}  # See `spent.paths_to_remake`.
         self._fault: str | None = None
+        self._stuck: set[int] = set()  # Versions that `publish_done` has said it cannot publish.
         self._checked = False
         self._listings: dict[str, bytes] = {}  # Hashes of the names in folders.
         self._idle_listings: tuple[int, dict[str, bytes]] = 0, {}
@@ -97,7 +98,7 @@ class Files:
         names = Names(table.covers)
         with unwatched:
             self._disk = disk = Disk(link, transaction)
-        self.programs = disk.programs
+        self.programs, self.lock, self.disk_lock = disk.programs, self._lock, disk.lock
         self._snapshots = snapshots = Snapshots(link, table, disk, discard)
         staging = Staging(link, disk)
         self._is_flushed = False
@@ -340,6 +341,28 @@ class Files:
             if before is None and not has_failed:
                 self._join([""])
 
+    def publish_done(self) -> None:
+        """Make done tasks' files durable. Raise once for one that cannot be, after the others."""
+        with self._lock, unwatched:
+            safe, entries = self._history.safe_until(), self._table.entries
+            before, errors = safe if safe < self._link.next_ticket else None, []
+            try:
+                self.publish_all(before)
+            except Exception as whole:
+                errors += [] if self._stuck else [whole]
+                known, self._stuck = self._stuck, set()
+                for path, entry in list(entries.items()):
+                    try:
+                        if path in entries and not path.startswith(self._scratch.root):
+                            self._publisher.publish([path], before)
+                    except Exception as error:
+                        errors += [] if entry.version in known else [error]
+                        self._stuck.add(entry.version)
+                errors += [] if self._stuck else [whole]
+            self._disk.flush()
+        if errors:
+            raise errors[0]
+
     def flush(self, *, has_raised: bool) -> None:
         """End the publishing: catch up with a failure, if any, and make the files durable.
 
@@ -365,6 +388,11 @@ class Files:
                     self._publisher.publish(late, failure or None)
                 else:
                     paths += late
+            self._disk.put_all_back()
+            if failure and has_raised and (kept := self._ahead.go_back(failure)) is not None:
+                overtaken, missing = self._history.enter_overtaken(failure, root, kept)
+                self._publisher.publish(overtaken)
+                paths += missing
             if paths:
                 more = f" and {len(paths) - 3} more" * (len(paths) > 3)
                 print(
@@ -372,9 +400,6 @@ class Files:
                     "the failure had been replaced, and were not made again",
                     file=sys.stderr,
                 )
-            self._disk.put_all_back()
-            if failure and has_raised:
-                self._ahead.go_back(failure)
             self._disk.flush()
             self._is_flushed = True
             if not paths:
