@@ -15,7 +15,7 @@ import mmap, os, shutil, sqlite3, subprocess, sys, tempfile
 from pathlib import Path
 from tessel.values import origin
 from tessel.trees import tree
-from tessel.worker.files import footprint
+from tessel.worker.files import footprint, purposes
 from tessel.worker.files.view import View
 
 def sh(command):
@@ -76,7 +76,7 @@ CASES = {
     ),
     "rename-a-folder": (
         "sh('echo 1 > d/n'); os.rename('d', 'e'); assert not os.path.exists('d/b')",
-        {"d": "LOOKED|LISTED", "d/b": "LOOKED|READ"},
+        {"d": "LOOKED|LISTED", "d/b": "LOOKED|READ", "e": "CLAIMED?"},
         {"d": "REMOVED", "e": "FOLDER", "e/b": "inner", "e/n": "1\n"},
     ),
     "remake-a-folder": (
@@ -101,7 +101,7 @@ CASES = {
     ),
     "rename-the-working-directory": (
         "os.chdir('d'); os.rename('../d', '../e'); open('b'); os.chdir('..')",
-        {"d": "LOOKED|LISTED", "d/b": "LOOKED|READ"},
+        {"d": "LOOKED|LISTED", "d/b": "LOOKED|READ", "e": "CLAIMED?"},
         {"d": "REMOVED", "e": "FOLDER", "e/b": "inner"},
     ),
     "full-folder-stays": ("assert os.system('rmdir d')", {"d": "LOOKED|LISTED"}, {}),
@@ -112,6 +112,7 @@ CASES = {
     ),
     "temporary-names": (
         """
+        purposes.listen(lambda path, frame: None, view.table)
         tempfile._name_sequence = iter(['1', '2'])
         with tempfile.TemporaryDirectory(dir='.') as folder:
             sh(f'echo 1 > {folder}/x; mv {folder}/x {tempfile.mkstemp(dir="d")[1]}; rm d/tmp*')
