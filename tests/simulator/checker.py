@@ -1,7 +1,7 @@
 """The invariants, judged from what workers computed, what disks hold and what the ledger says."""
 
 import contextlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from tessel.core.ledger import read_batches
 from tessel.core.tables import DONE, FAILED, READY, WAITING
@@ -14,7 +14,7 @@ from tests.simulator.program import LARGE_BYTES
 class Checker:
     def __init__(self, world):
         self._world = world
-        self.data_destroyed = False  # Faults have taken every copy of something.
+        self.destroyed = set()  # Extents of which faults have taken every copy.
         self.edited = False
         self.live = {}  # Extents by number, as the ledger has them.
         self._by_pack = defaultdict(dict)
@@ -24,10 +24,12 @@ class Checker:
         self._truth = {}  # Checksums by version, for done attempts.
         self._done = {}  # Fingerprints by call.
         self._readers = defaultdict(set)  # Calls by version.
-        self._unproven = set()  # Done calls after a version that was made again without them.
         self._varying = {}  # By the name of a kind: the calls that were done when one last varied.
         self._failed = set()
         self._places = {}
+        self._stored = {}  # Checksums by version, as the ledger last had them.
+        self._unchecked = set()  # Versions that were made again with none to compare.
+        self._needed = set()  # Done calls that this run has had a reason to run again.
         self._pieces = []
         self._run = self._expected = None
         self._erased = set()
@@ -37,12 +39,16 @@ class Checker:
         self._epochs = {}  # Of the run that recorded each call.
 
     @property
+    def data_destroyed(self):
+        return bool(self.destroyed)
+
+    @property
     def redoing(self):
         """Whether done tasks have a reason to run again, and their old outputs to go."""
         return self.edited or self.data_destroyed
 
     def opened(self, run):
-        self._run, self._pieces = run, []
+        self._run, self._pieces, self._needed = run, [], set()
         run.expected_values = run.program.sequential()
         for call in self._failed:  # Failed tasks are tried again, and may differ.
             self._forget(call)
@@ -72,7 +78,7 @@ class Checker:
         harmed = [extent for extent in before if not self._has(drive, extent)]
         self._harmed.update(harmed)
         (self._rotten if running else self._hidden)[drive].update(harmed)
-        self.data_destroyed |= any(not self.copies(extent) for extent in self.live.values())
+        self.destroyed.update(extent for extent in self.live.values() if not self.copies(extent))
 
     def noticed(self, drive):
         self._hidden.pop(drive, None)
@@ -110,8 +116,8 @@ class Checker:
             assert isinstance(value, Report) and value.failed and value.ticket == expected
         elif run.program.varies and version > 0:
             name = run.program.names[version]
-            if name in self._truth or (name[0], 0) not in self._unproven:
-                assert checksum(value) == self._truth.get(name), "a sync saw what is not done"
+            assert checksum(value) == self._stored.get(name), "a sync saw what is not done"
+            self._accept(name, checksum(value))
         else:
             assert value == expected, "a sync differs from the sequential run"
 
@@ -134,24 +140,28 @@ class Checker:
             holders = [n for n in nodes if self._has(n.drive, extent)]
             spread = len({node.member.machine for node in holders}) > 1
             assert spread or not holders or one_machine or cramped, "all copies are on one machine"
-        failing = any(call.raises for call in run.program.calls.values())
+        dead = run.dropped - run.synced
+        for ticket, call in run.program.calls.items():
+            if run.expected_values[ticket]:  # It fails, and keeps what it read and left.
+                dead -= {*call.inputs, *range(ticket, ticket + 1 + len(call.sizes))}
         for name, number in self._places.items():
             version = run.program.versions.get(name)
             if self.edited and version in run.program.constants:
                 # Kept for a skipped reader.
                 continue
-            if number in self.live and self.live[number].size > 1024 and not failing:
+            if number in self.live and self.live[number].size > 1024:
                 alone = list(self._places.values()).count(number) == 1
-                assert not alone or version not in run.dropped - run.synced, (
-                    "a dead version is kept"
-                )
-        if not failing:
-            for node in self._world.nodes.values():
-                blobs = sum(len(item) for step, item in run.program.steps if step == "put")
-                assert node.node.status().stored_bytes <= sizes + blobs, "a node keeps garbage"
+                assert not alone or version not in dead, "a dead version is kept"
+        blobs = sum(len(item) for step, item in run.program.steps if step == "put")
+        for node in nodes:
+            assert node.node.status().stored_bytes <= sizes + blobs, "a node keeps garbage"
 
     def inspect(self, master):
         """Check the master's counters against the graph, now and then."""
+        names, tickets = self._run.program.names, master.graph.tasks.ticket
+        revived = master.lineage.revived if master is self._run.master else ()
+        if any(names[tickets[task]] not in self._needed for task in revived):
+            self._find_needed()
         if self._world.random.random() > 20 / (200 + master.graph.count):
             return
         graph, ready = master.graph, 0
@@ -175,8 +185,8 @@ class Checker:
             believed = self.copies(extent) + sum(extent in harmed for harmed in unknown)
             assert believed >= 2, "a copy was known to have gone before done"
             self.live[number] = self._by_pack[extent.pack][number] = extent
-            self.data_destroyed |= not self.copies(extent) and extent in self._harmed
-        assert not unit.redone or self.redoing, "a done task ran again"
+            if not self.copies(extent) and extent in self._harmed:
+                self.destroyed.add(extent)
         program = self._run.program
         names = program.names
         for fingerprint, ticket in zip(unit.fingerprints, unit.tickets, strict=True):
@@ -192,8 +202,10 @@ class Checker:
                 self._readers[names[version]].add(call)
             for version in self._versions_of(call):  # What an earlier record stored is not its own.
                 self._places.pop(version, None)
+                self._stored.pop(version, None)
         for version, part, _, _, value in unit.stored:
             self._places[names[version]] = unit.first_extent + part
+            self._stored[names[version]] = value
             if program.varies and version not in program.calls:
                 self._accept(names[version], value)
 
@@ -202,11 +214,44 @@ class Checker:
         names = self._run.program.names
         again = {names[ticket] for unit in units for _, ticket in unit.revived}
         unchecked = [names[v] for unit in units for _, versions in unit.redone for v in versions]
+        assert again <= self._needed and (self.redoing or not again), "a done task ran again"
+        self._unchecked.update(unchecked)
         for version in unchecked if self.edited else ():
             self._truth.pop(version, None)
             for call in self._following(self._readers[version] - again):
-                self._unproven.add(call)
                 self._forget(call)
+
+    def _find_needed(self):
+        """Add the makers of what is wanted and gone, and the readers that must vouch for them."""
+        program, names = self._run.program, self._run.program.names
+        inputs = {
+            names[ticket]: [names[version] for version in call.inputs if version > 0]
+            for ticket, call in program.calls.items()
+        }
+
+        def is_gone(version):
+            """One that the script has dropped may go while its extent stays for others."""
+            extent, number = self.live.get(self._places.get(version)), program.versions[version]
+            is_dropped = number in self._run.dropped and number not in self._run.synced
+            return not extent or extent in self.destroyed or (is_dropped and version in shared)
+
+        def makers(versions):
+            return [(version[0], 0) for version in filter(is_gone, versions)]
+
+        counts = Counter(self._places.values())
+        shared = {version for version, number in self._places.items() if counts[number] > 1}
+        wanted = [names[version] for version in self._run.synced if version > 0]
+        wanted += filter(self._places.__contains__, inputs)  # Reports.
+        wanted += (version for call in inputs.keys() - self._done for version in inputs[call])
+        todo = makers(wanted) + [c for version in self._unchecked for c in self._readers[version]]
+        found, todo = set(), [*todo, *self._needed]
+        while todo:
+            if (call := todo.pop()) in self._done and call in inputs and call not in found:
+                found.add(call)
+                todo += makers(inputs[call])
+                for version in set(self._versions_of(call)) - self._stored.keys():
+                    todo += self._readers[version]
+        self._needed |= found
 
     def _revoked(self, calls):
         """Only a task that could not make its output again may take its followers with it."""
@@ -228,7 +273,6 @@ class Checker:
     def _undo(self, calls):
         for call in self._following(calls):
             self._done.pop(call, None)
-            self._unproven.discard(call)
             self._forget(call)
 
     def _following(self, calls):
@@ -291,4 +335,4 @@ class Checker:
                 if not self.copies(extent):
                     # After a disk fault, the master may count on a copy that is no longer there.
                     assert extent in self._harmed, "the last copy of a done output was erased"
-                    self.data_destroyed = True
+                    self.destroyed.add(extent)

@@ -40,6 +40,16 @@ def ignore_arguments(patch):
     patch.setattr(Fingerprints, "derive", derive)
 
 
+def remake_more_than_is_wanted(patch):
+    original = Lineage.redo
+
+    def redo(self, first):
+        for task in first, max(first - 1, 1):
+            original(self, task)
+
+    patch.setattr(Lineage, "redo", redo)
+
+
 def accept_a_different_result(patch):
     patch.setattr(Lineage, "check", lambda *_: None)
 
@@ -50,6 +60,7 @@ def accept_a_different_result(patch):
         (skip_whatever_the_inputs, "a sync saw what is not done|done before its input"),
         (know_calls_by_position, "a task is done twice"),
         (ignore_arguments, "differs from the sequential run"),
+        (remake_more_than_is_wanted, "a done task ran again"),
         (accept_a_different_result, "two attempts of one task are mixed"),
     ],
 )

@@ -127,6 +127,15 @@ def free_while_the_script_holds_it(patch):
     patch.setattr(Graph, "finish", finish)
 
 
+def keep_all_after_a_failure(patch):
+    original = Graph.release
+
+    def release(self, versions):
+        original(self, [version for version in versions if version < 0 or not self.failed])
+
+    patch.setattr(Graph, "release", release)
+
+
 def no_fencing(patch):
     original = Jobs.append
 
@@ -153,6 +162,7 @@ def ignore_machines(patch):
         (commit_before_syncing, "fewer than two copies"),
         (commit_before_the_inputs, "done before its input"),
         (free_while_the_script_holds_it, "can still name a freed version|still needs it"),
+        (keep_all_after_a_failure, "a dead version is kept"),
         (no_fencing, "was replaced wrote to the ledger"),
         (append_whoever_has_left, "known to have gone before done"),
         (ignore_machines, "all copies are on one machine"),

@@ -21,7 +21,6 @@ from tessel.values.modules import is_user_class
 from tessel.values.residue import Piece, Value
 
 _WHOLE, _HANDLE = ("", 0), ("handle", 0)
-_MOST_FIELDS = 256
 HOLDER = "the attribute "
 #: Begins the holder of a handle that a call has made in place of one that its object came without.
 REMADE = "the lost object in "
@@ -69,7 +68,7 @@ def names_of(owner: object) -> dict[str, str]:
 
 def _parts(item: Any, depth: int) -> Iterator[Any]:
     yield item
-    if depth and type(item) in (dict, tuple) and len(item) <= _MOST_FIELDS:
+    if depth and type(item) in (dict, tuple):
         for part in item.values() if type(item) is dict else item:
             yield from _parts(part, depth - 1)
 

@@ -8,7 +8,6 @@ import re
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache
-from itertools import islice
 from pathlib import PurePath
 from stat import S_ISLNK, S_ISREG
 
@@ -16,7 +15,6 @@ from tessel.system import reading
 from tessel.values import origin
 
 _CHUNK_BYTES = 2**20
-_MOST_ITEMS, _DEPTH = 64, 3
 
 
 @cache
@@ -47,11 +45,16 @@ def in_file(path: str) -> bool:
     return False
 
 
-def in_value(value: object, depth: int = _DEPTH) -> bool:
+def in_value(value: object) -> bool:
     """For one that is never encoded, since only the next task reads it."""
-    if isinstance(value, str | PurePath):
-        return origin.directory in str(value)
-    if not (depth and (type(value) is list or type(value) is tuple or type(value) is dict)):
-        return False
-    items = value.values() if isinstance(value, dict) else value
-    return any(in_value(item, depth - 1) for item in islice(items, _MOST_ITEMS))
+    todo, seen = [value], set()
+    while todo:
+        if isinstance(item := todo.pop(), str | PurePath):
+            if origin.directory in str(item):
+                return True
+        elif (type(item) is list or type(item) is tuple or type(item) is dict) and id(
+            item
+        ) not in seen:
+            seen.add(id(item))
+            todo += [*item, *item.values()] if isinstance(item, dict) else item
+    return False

@@ -1,7 +1,7 @@
 """What tasks leave in their process (see `values.residue`), handled as any other write.
 
 Line by line a call finds what all earlier ones left. Here it starts from nothing, and as it retires
-the script asks whether that mattered. If nothing shows yet, the call gets a *trial*: it is taken
+the script asks whether that mattered. If it would have found any, it gets a *trial*: it is taken
 back, and runs again from the right state. If it then makes something else, its line's calls are
 *primed* with that state, or run in order if they keep changing it.
 

@@ -19,7 +19,6 @@ from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
 from tessel.values.residue import INPUT_STEP, OBJECT, SERIAL, Variable
 
-_MOST_IN_A_CALL = 1024  #: Unless some have properties.
 _T = TypeVar("_T")
 
 
@@ -113,8 +112,7 @@ class Named:
                 for n, each in enumerate(encoder.objects)
                 if counts(type(each)) and (n >= encoder.written_objects or id(each) in self._living)
             )
-            first_found = itertools.islice(found, None if has_properties else _MOST_IN_A_CALL)
-            serials = {n: self._serial(each, ticket) for n, each in first_found}
+            serials = {n: self._serial(each, ticket) for n, each in found}
             written = [encoder.objects[n] for n in serials if n < encoder.written_objects]
             self._written.update(map(id, written))
             self._last_written = [*map(self.line_of, written)]
