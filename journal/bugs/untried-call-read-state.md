@@ -16,3 +16,6 @@ changes an entry of its own. Not mended: a call that uses a server or an untrack
 state. To refuse it would stop every task that downloads, and make it serial. That is listed as `library_state_gets_no_trial`.
 
 **Test.** `test_a_later_trial_finds_what_the_first_ones_missed` and the test after it, in `tests/residue/test_faults.py`.
+
+**Wrong guess.** A failed trial still took back all of its line's later calls. With a drought in every 37th of 500 calls that made 7,223 runs.
+A failure that follows four good calls now runs only its own call again, which makes 1,012. On 16 slots, 200 such calls of 0.2 s took 9 s.

@@ -80,6 +80,11 @@ class Checker:
         (self._rotten if running else self._hidden)[drive].update(harmed)
         self.destroyed.update(extent for extent in self.live.values() if not self.copies(extent))
 
+    def write_off_all_but(self, drives):
+        """What none of these has is out of reach for good."""
+        live = self.live.values()
+        self.destroyed.update(e for e in live if not any(self._has(each, e) for each in drives))
+
     def noticed(self, drive):
         self._hidden.pop(drive, None)
 

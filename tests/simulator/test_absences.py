@@ -19,7 +19,7 @@ def test_values_that_are_synced_one_by_one_share_one_wait_for_their_nodes(tmp_pa
         for lost, new in "02", "13":
             world.nodes[lost].kill()
             world.start_node(new)
-        world.checker.destroyed.update(world.checker.live.values())
+        world.checker.write_off_all_but([])
         assert world.clock.run_until(lambda: world.run.finished, 1000), world.run.error
         assert ABSENCE_SECONDS < world.clock.now < 2 * ABSENCE_SECONDS
 
@@ -42,5 +42,5 @@ def test_a_value_is_remade_if_its_last_holder_is_cut_from_the_other_nodes(tmp_pa
         for name in "23":
             world.cuts["0", name] = world.cuts[name, "0"] = 1
             world.start_node(name)
-        world.checker.destroyed.update(world.checker.live.values())
+        world.checker.write_off_all_but([])
         assert world.clock.run_until(lambda: world.run.finished, 1000), world.run.error

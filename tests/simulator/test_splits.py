@@ -30,8 +30,14 @@ def test_the_largest_group_finishes_the_job(groups, seed, tmp_path):
         assert world.clock.run_until(lambda: len(world.run.synced) > 2, 60)
         pairs = [(one, other) for one in groups for other in groups if one != other]
         world.cuts.update((a, b) for one, other in pairs for a in one for b in other)
-        world.checker.destroyed.update(world.checker.live.values())
-        hosts = world.run.master.copies.hosts
+        hosts, checker = world.run.master.copies.hosts, world.checker
+
+        def write_off():
+            drives = [world.drives[name] for name, host in hosts.items() if not host.cut_off]
+            checker.write_off_all_but(drives)
+            world.clock.after(10, write_off)
+
+        write_off()
         assert world.clock.run_until(lambda: world.run.finished, 200), world.run.error
         idle = [name for name, host in hosts.items() if host.cut_off]
         assert len(idle) <= sum(sorted(map(len, groups))[:-1])
