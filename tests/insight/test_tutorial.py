@@ -48,7 +48,7 @@ def test_check_passes_and_why_points_at_the_line_that_the_text_names(tmp_path):
     (finding,) = blocks("text")
     line = re.search(r"study.py:(\d+)", finding)[1]
     checked = CHECK.run(folder_with(tmp_path, MARKED), "study.py", args=["3"])
-    assert checked.status == 0, str(checked)
+    assert checked.status == 0 and "not compared" not in checked.stderr, str(checked)
     with PYTHON.start(tmp_path, "study.py", args=["100000"]) as running:
         limit = await_limits(running, is_worst("sync_in_loop"))["insight"]["limits"][0]
     assert f"study.py:{line}\n    {limit['source']}\n  Why: {limit['problem']}.\n" in finding

@@ -101,15 +101,14 @@ class Embedded:
             self._is_stopping = True
         self._supervisor.terminate()
         if discard:  # A slow member must not leave a finished job listed.
-            (self.path / "cluster.json").unlink()
+            with observer.paused():
+                (self.path / "cluster.json").unlink()
 
     def stop(self, *, discard: bool, keep: bool = False) -> None:
         """End the members. `discard` removes all that they stored, and `keep` marks it kept."""
         self.dismiss(discard=discard, keep=keep)
         self._supervisor.wait()
         if discard:
-            from tessel.intercept import observer  # Only a script's process has loaded it.
-
             with observer.paused():
                 _remove(self.path)
         os.close(self._lock)
