@@ -4,7 +4,6 @@ import argparse
 import os
 import signal
 import sys
-from contextlib import nullcontext
 from pathlib import Path
 
 import tessel.undo as undo
@@ -76,7 +75,6 @@ def main():
         notify=notify,
     )
     fuse.is_lit = False
-    run.follow_draws(nullcontext())
     try:
         exec("import os, subprocess\nfrom pathlib import Path\n" + text, {"run": run, "stop": stop})
     except BaseException as error:

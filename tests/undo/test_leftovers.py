@@ -1,6 +1,7 @@
 """What becomes of an earlier run's files, and the answers other than an undo."""
 
 import socket
+import subprocess
 
 import pytest
 
@@ -36,7 +37,7 @@ def test_what_is_made_again_is_not_saved(project):
     assert project.is_tidy()
 
 
-@pytest.mark.parametrize("edit", ["", "# A comment."])
+@pytest.mark.parametrize("edit", ["", 'os.listdir("set")'])
 def test_a_data_set_with_random_names_is_not_doubled(project, edit):
     project.write(PARTS)
     project.stop()
@@ -81,10 +82,11 @@ def test_a_name_that_the_script_spells_returns_however_it_looks(project, inside,
         'tempfile.mkdtemp(dir="set") + "/data"',
     ],
 )
-def test_a_name_that_was_drawn_stands_in(project, name):
+def test_a_drawn_name_does_not_return_to_a_folder_that_was_listed(project, name):
     script = f"""
         import secrets, tempfile, uuid
         os.mkdir("set"); p = Path({name}); p.parent.mkdir(exist_ok=True); p.write_text("rows")
+        os.listdir("set")
         """
     project.write(script)
     project.stop()
@@ -106,10 +108,72 @@ def test_nothing_returns_to_a_folder_that_the_script_has_cleared(project, cleari
 def test_they_return_after_an_edit_of_the_script(project):
     project.write(MEMBERS.format('"abcd"'))
     project.stop()
-    project.write(MEMBERS.format('"az"') + COUNT)
-    assert project.run().stdout == "2\n"
+    project.write(MEMBERS.format('"az"'))
+    project.run()
     assert names(project, "out") == list("abcz")
     assert project.read("out/b") == "member b"
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ('import shutil; shutil.rmtree("out", ignore_errors=True)', ""),
+        ('for each in Path().glob("out/*"): each.unlink()', ""),
+        ('os.mkdir("draft"); os.rename("draft", "out")', ""),
+        ('run.saw_declared(os.path.abspath("out"), is_update=False)', ""),
+        ("", COUNT),
+    ],
+)
+def test_what_the_new_run_could_have_met_is_saved(project, before, after):
+    project.write(MEMBERS.format('"abc"'))
+    project.stop()
+    project.write(before + MEMBERS.format('"az"') + after)
+    command = project.run().stderr.partition("whose paths are free: ")[2]
+    assert names(project, "out") == [*"az"]
+    subprocess.run(command, shell=True, check=True)
+    assert names(project, "out") == [*"abcz"]
+
+
+@pytest.mark.parametrize("again", ['"abc"', '"c"'])
+def test_what_the_user_has_removed_does_not_return_from_an_older_run(project, again):
+    for members in '"abc"', again:
+        project.write(MEMBERS.format(members))
+        project.stop()
+    subprocess.run(["rm", "-r", project / "out"], check=True)
+    project.write(MEMBERS.format('"z"'))
+    project.run()
+    assert names(project, "out") == ["z"]
+
+
+@pytest.mark.parametrize("folder", ["data", "."])
+def test_work_that_an_untracked_download_hides_is_asked_about(project, folder):
+    project.write(f"""
+        Path("log").write_text("begun")
+        if not (archive := Path(os.environ["CONTROL"], "archive")).exists():
+            archive.write_text("packed")
+            os.makedirs("{folder}", exist_ok=True); Path("{folder}/a.txt").touch()
+        print(len(list(Path("{folder}").glob("*.txt"))))
+    """)
+    project.stop()
+    assert "a.txt" in project.refusal()
+    assert project.run("--keep").stdout == "1\n"
+
+
+def test_a_checkpoint_that_is_not_needed_again_is_no_missed_work(project):
+    project.write('os.path.exists("checkpoint"); run.is_resumed or Path("checkpoint").touch()')
+    project.stop()
+    assert "looked for" not in project.run().stderr
+
+
+@pytest.mark.parametrize("flag", ["--keep", "--fresh"])
+def test_a_rehearsal_that_was_cut_off_is_not_kept(project, flag):
+    project.write(add := 'open("rows", "a").write("x")')
+    project.stop()
+    project.write(f"from tessel.undo import rehearsals; rehearsals.confine(run); {add}; {add}")
+    project.stop()
+    project.write(add)
+    project.run(flag)
+    assert project.read("rows") == "xx"
 
 
 @pytest.mark.parametrize("members", ['open("list").read()', 'sorted(os.listdir("in"))'])
@@ -137,11 +201,12 @@ def test_a_file_that_was_only_tested_for_is_an_input(project, test, was_there, s
     assert names(project, "out") == [*"abcz"]
 
 
-def test_missed_work_is_named_though_no_edit_shows(project):
+def test_missed_work_is_asked_about_though_no_edit_shows(project):
     model = 'os.mkdir("out"); Path("out/a").touch()'
     project.write(f"if not run.is_resumed: {model}\n{COUNT}")
     project.stop()
-    assert f"looked for {project / 'out/a'}" in project.run().stderr
+    assert f"looked for {project / 'out/a'}" in project.refusal()
+    project.run("--undo")
     assert project.saved() == [("a", "")]
 
 

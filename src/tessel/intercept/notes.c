@@ -198,6 +198,15 @@ void note_miss(int at, const char *path) {
     give_log_lock();
 }
 
+/* For `observer.py`. */
+void tessel_log_declare(const char *path, bool is_update) {
+    if (!take_log_lock())
+        return;
+    if (is_tracked_path(path) && is_first(DECLARED_PATH, path, is_update))
+        add_record(LOG, DECLARED_PATH, path, (Facts){.a = is_update});
+    give_log_lock();
+}
+
 /* Programs. */
 
 void note_program(const char *path) {
@@ -255,7 +264,7 @@ void note_untracked_change(const Site *site) {
     if (head->rehearser && site->self.stx_mode && site->self.stx_size &&
         birth_of(site->path) <= birth_of(run_folder()))
         end_if_rehearsal();
-    if (is_first(NOT_UNDONE, "", 0))
+    if (is_first(NOT_UNDONE, site->path, 0))
         add_record(LOG, NOT_UNDONE, site->path, (Facts){0});
 }
 

@@ -81,7 +81,8 @@ enum {
     UNSEEN = 'u',    /* The reason why the changes at a path, or by a program, are not known. */
     PRESENT = 'e',   /* It was only asked about, and was there. */
     OWN_LISTING = 'D', /* A new folder was listed. */
-    NOT_UNDONE = 'U', /* The first untracked file that was changed. */
+    NOT_UNDONE = 'U', /* It is untracked, and may be changed. */
+    DECLARED_PATH = 'P', /* Whether the call updates it. */
     CONNECTED = 'c', /* Whether by a program, whether by a later thread; the program. */
 };
 

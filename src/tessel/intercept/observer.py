@@ -159,6 +159,11 @@ def look(path: str, how: How) -> None:
     _library.tessel_log_look(os.fsencode(path), ord(how))
 
 
+def declare(path: str, *, is_update: bool) -> None:
+    """Note that a call has declared a path, whether or not it will ever be on disk."""
+    _library.tessel_log_declare(os.fsencode(path), is_update)
+
+
 def sight(path: str, how: How) -> int:
     """Return a digest of what such a look finds now, as recorded calls have it. 0 is nothing."""
     return int(_library.tessel_log_sight(os.fsencode(path), ord(how)))

@@ -485,6 +485,8 @@ class Describer:
         top = path if path in entries else None
         if top is None and not entries.keys().isdisjoint(name.parents):
             top = table.above(path)[0]
+        if not path.startswith(self._scratch.root):
+            self._disk.run.saw_declared(path, is_update=mode & _UPDATE == _UPDATE)
         is_used = top is None and mode & (READ | DIRECTORY)
         waits_again = False
         if is_used and not path.startswith(self._scratch.root):

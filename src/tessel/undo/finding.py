@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from tessel.system import renames
 from tessel.system.removal import remove
-from tessel.undo import files, flags, machines, seals, stores
+from tessel.undo import files, flags, looks, machines, seals, stores
 from tessel.undo.choices import AS_THEY_ARE, Choice, Refused
 from tessel.undo.jobs import Index, Job, LoggedRun
 from tessel.undo.records import DESTRUCTIVE, Kind, changed_paths
@@ -167,7 +167,8 @@ def _check_copy(job: Job, flag: flags.Flag) -> None:
     """A copy may begin a job of its own, unless the files that it starts from are half updated."""
     if (index := Index.load(flag.folder)) and flag.token.startswith(index.id):
         records = run.records() if (run := index.standing()) else []
-        if not any(each.kind in DESTRUCTIVE or each.kind == Kind.ROWS for each in records):
+        has_updates = any(each.kind in DESTRUCTIVE or each.kind == Kind.ROWS for each in records)
+        if not (has_updates or (run and looks.early_markers(run))):
             return
     raise _copied(job, flag.directory, flag.folder)
 
@@ -200,6 +201,7 @@ def _has_updates_of(run: LoggedRun, seal: seals.Seal, directory: str) -> bool:
     moves = [each for each in updates if each.kind == Kind.MOVED]
     back = {(e.path, e.inode) for e in moves} & {(e.other, e.inode) for e in moves}
     updated -= {p for p, _ in back if p in twins and seal.paths[p].time_ns < run.entry.began_ns}
+    updated |= looks.early_markers(run)
     times = ((seal.paths[p].time_ns, files.status_of(twins[p])) for p in updated & twins.keys())
     is_beside = os.path.dirname(source) == os.path.dirname(directory)
     return any(is_beside or (s and s.st_mtime_ns in (t, t - t % 10**9)) for t, s in times)

@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from tessel.undo import asides, files, machines, stores
+from tessel.undo import asides, files, looks, machines, stores
 from tessel.undo.jobs import Index, Job, LoggedRun, State, short_digest
 from tessel.undo.rewinding import Rewound
 
@@ -125,7 +125,7 @@ def take_down(job: Job) -> None:
 def _needs_marker(index: Index) -> bool:
     """A resume undoes the run that stands, and may undo one that was kept for another script."""
     return any(
-        _has_updates(run)
+        _has_updates(run) or looks.early_markers(run)
         for run in index.logged()
         if (entry := run.entry).state == State.STANDS
         or (entry.state == State.KEPT and entry.kept_for != entry.version)

@@ -1,6 +1,6 @@
 """What becomes of leftovers when a job ends: they return, are saved, or are there already.
 
-After an edit, what no later run has dealt with returns; see `footprints`. With no edit it is
+After an edit, what no later run could have met returns; see `footprints`. With no edit it is
 saved: the run has made all that the script makes, and more would double a data set whose parts get
 random names. Each step can be repeated, so after a kill the rest is done in the same way.
 """
@@ -18,7 +18,7 @@ from os import lstat
 
 from tessel.undo import applying, asides, files, looks, plans, rows, stores
 from tessel.undo.choices import Notify, named
-from tessel.undo.footprints import Footprint
+from tessel.undo.footprints import Footprint, undone_paths
 from tessel.undo.jobs import Index, LoggedRun, State
 from tessel.undo.metadata import open_up
 from tessel.undo.plans import Plan, Rewrite
@@ -76,7 +76,10 @@ def settle(
     files.sync(each for path in returned for each in files.upwards(path))
     if returned:
         notify(f"this run did not make {named(returned)}, so an earlier run's is back in place")
+    commands = saver.commands()
     saver.report(notify)
+    if commands:
+        notify(f"to put back those whose paths are free: {commands}")
 
 
 def save_originals(index: Index, notify: Notify) -> None:
@@ -163,7 +166,7 @@ class _Settling:
         self._directory, self._foreign = run.index.directory, set(plan.foreign)
         self._runs = later = standing_after(run)
         self._later = Footprint(later, plan)
-        self._replaced = set[str]()  # Folders, judged while they were whole.
+        self._met = self._find_met(run) if is_edited else set()  # Before any of them returns.
         self._restored = {move.then for move in plan.moves if move.then}
         self._has_whole_logs = not any(run.log[Head.GAVE_UP] for run in later)
 
@@ -206,8 +209,6 @@ class _Settling:
     def _settle_folder(self, item: str, path: str) -> None:
         mode, is_missing = stat.S_IMODE(lstat(item).st_mode), not files.exists(path)
         open_up(item)
-        if is_missing and self._is_edited and self._is_dealt_with(item, path):
-            self._replaced.add(path)
         for name in (names := files.names_in(item)):
             self._settle(f"{item}/{name}", f"{path}/{name}")
         with suppress(OSError):
@@ -220,12 +221,22 @@ class _Settling:
         if path in self._foreign:
             return not files.exists(path)
         is_wanted = self._is_edited and is_work(item, path, self._directory)
-        if not is_wanted or self._is_dealt_with(item, path):
+        if not is_wanted or path in self._met:
             return False
         return not files.exists(path) or self._is_unused_original(path)
 
-    def _is_dealt_with(self, item: str, path: str) -> bool:
-        return files.is_within(path, self._replaced) or self._later.has_dealt_with(path, item)
+    def _find_met(self, run: LoggedRun) -> set[str]:
+        """Add those that a later undone run has made again, or that the user removed after one."""
+        outdated = set[str]()
+        for later, plan in undone_plans(run.index):
+            if later.entry.number > run.entry.number and not later.entry.is_withdrawn:
+                outdated.update(plan.removed, undone_paths(plan), Footprint([later], plan).removed)
+        tops = {each.then: each.then for each in self._plan.rewrites}
+        for move in self._plan.leftovers():
+            tops |= {
+                move.now + item[len(move.slot) :]: move.now for item, _ in files.walk(move.slot)
+            }
+        return {p for p in tops if files.is_within(p, outdated) or self._later.has_met(p, tops[p])}
 
     def _is_unused_original(self, path: str) -> bool:
         """Whether the undo put this file back, and no later run had anything to do with it."""
@@ -239,7 +250,7 @@ class _Settling:
         is_untouched = not self._later.has_dealt_with(path) and files.is_file(path)
         is_untouched = is_untouched and path not in self._returned
         is_unused = is_untouched and path not in self._later.read and path not in self._foreign
-        if is_unused and self._is_edited and can_rewrite(rewrite):
+        if is_unused and self._is_edited and path not in self._met and can_rewrite(rewrite):
             if rewrite.blocks:
                 self._saver.save_copy(path, path, stores.root_of(later))
             os.rename(later, later + _RETURNING)

@@ -3,13 +3,13 @@
 import os
 import re
 import stat
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import takewhile
 
 from tessel.undo import files, plans, stores
 from tessel.undo.footprints import Footprint
 from tessel.undo.jobs import LoggedRun, State
-from tessel.undo.records import CHANGES, Kind, Look, Record, changed_paths
+from tessel.undo.records import CHANGES, IS_AHEAD, Kind, Look, Record, changed_paths
 from tessel.undo.seals import Seal
 
 
@@ -86,6 +86,22 @@ def overtaken(records: Sequence[Record]) -> list[str]:
     return found
 
 
+def uneven_updates(run: LoggedRun) -> set[str]:
+    """Return the paths that calls update, if there are several and one has got an update."""
+    paths = {each.path for each in run.records() if each.kind == Kind.DECLARED and each.a}
+    times = (status.st_mtime_ns for path in paths for _, status in files.walk(path))
+    return paths if len(paths) > 1 and any(each >= run.entry.began_ns for each in times) else set()
+
+
+def early_markers(run: LoggedRun) -> set[str]:
+    """Return the markers that the script has made while earlier tasks' files were not on disk."""
+    records = run.records() if run.log[IS_AHEAD] else []
+    sound = {
+        e.path for e in records if e.kind == Kind.DECLARED or (e.kind, e.mark) == (Kind.NEW, 0)
+    }
+    return {path for path in markers(records).keys() - sound if not files.names_in(path)}
+
+
 def undone_before(run: LoggedRun) -> list[LoggedRun]:
     """Return the runs whose work was undone for this one, newest first."""
     earlier = reversed(run.index.logged()[: run.entry.number])
@@ -94,28 +110,49 @@ def undone_before(run: LoggedRun) -> list[LoggedRun]:
 
 
 def missed_work(
-    run: LoggedRun, *, is_whole: bool, error: str = "", is_edited: bool = True
+    run: LoggedRun, *, is_whole: bool, error: str = ""
 ) -> tuple[LoggedRun, list[str]] | None:
     """Find an undone run whose files an edited one has looked for, and has not made again.
 
     Of a run that was cut short, that is known only if it has made none of them, or if the text of
-    its `error` names one. Without `is_edited`, ask the same of a run in which no edit shows. That
-    must have made none of them.
+    its `error` names one.
     """
     is_doubtful = False
-    for earlier in (each for each in undone_before(run) if may_differ_from(each) == is_edited):
+    for earlier in filter(may_differ_from, undone_before(run)):
         footprint = Footprint([run], plans.load(earlier))
         missed = footprint.missed(again := footprint.redone())
-        if not (is_whole and is_edited):
-            again |= footprint.perhaps_redone()
-        if again and not is_edited:
-            continue
-        is_doubtful |= bool(again) and not is_whole
+        is_doubtful |= not is_whole and bool(again or footprint.perhaps_redone())
         if is_doubtful:
             missed = named_in(error, missed)
         if missed:
             return earlier, missed
     return None
+
+
+def skipped_work(run: LoggedRun, tessels: Collection[str]) -> tuple[LoggedRun, list[str]] | None:
+    """Ask the same of a whole run in which no edit shows.
+
+    It may have been misled by an untracked file that the earlier one wrote, such as a download.
+    Otherwise it counts only if it made none of the files, and the earlier one had not missed them
+    too, as any run does its own checkpoint.
+    """
+    for earlier in (each for each in undone_before(run) if not may_differ_from(each)):
+        footprint = Footprint([run], plan := plans.load(earlier))
+        again = (redone := footprint.redone()) | footprint.perhaps_redone()
+        unrepeated = _not_undone(earlier) - _not_undone(run)
+        unrepeated = {path for path in unrepeated if not files.is_within(path, tessels)}
+        sizes = [status.st_size for status in map(files.status_of, unrepeated) if status]
+        missed = set(footprint.missed(set() if any(sizes) else again)) - redone
+        if missed and not sizes:
+            own = Footprint([earlier], plan)
+            missed = set() if again else missed - set(own.missed(own.perhaps_redone()))
+        if missed:
+            return earlier, list(missed)
+    return None
+
+
+def _not_undone(run: LoggedRun) -> set[str]:
+    return {each.path for each in run.records() if each.kind == Kind.NOT_UNDONE}
 
 
 def named_in(text: str, paths: Iterable[str]) -> list[str]:

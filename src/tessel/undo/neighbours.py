@@ -2,17 +2,18 @@
 
 import fcntl
 import os
+import shlex
 import signal
 import stat
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
 from tessel.intercept import observer
-from tessel.undo import files, leftovers, stores, survivors
-from tessel.undo.choices import Notify, Refused, named
+from tessel.undo import files, leftovers, looks, stores, survivors
+from tessel.undo.choices import AS_THEY_ARE, Notify, Refused, named
 from tessel.undo.jobs import Index, Job, LoggedRun
 from tessel.undo.plans import Plan
-from tessel.undo.records import CHANGES, DESTRUCTIVE, Kind, changed_paths
+from tessel.undo.records import CHANGES, DESTRUCTIVE, IS_AHEAD, Kind, changed_paths
 
 
 def check(run: LoggedRun, plan: Plan) -> None:
@@ -68,19 +69,50 @@ def tables_of_others(run: LoggedRun) -> set[str]:
 
 
 def updated_by(job: Job, is_wanted: Callable[[str], bool]) -> dict[str, str]:
-    """Return the files that a folder's other jobs have read and replaced, with their titles."""
-    found = {}
+    """Return the files that a folder's other jobs have read and replaced, with their titles.
+
+    Those are the wanted jobs, and any that stopped ahead of its tasks.
+    """
+    found: dict[str, str] = {}
     with observer.paused(), suppress(OSError):
-        for run in (run for run in beside(job.directory, job.name) if is_wanted(run.index.title)):
-            records = run.records()
-            read = {each.path for each in records if each.kind == Kind.LOOK and each.b >= 0}
-            images = {each.other for each in records if each.kind == Kind.BLOCK}
-            for each in records:
-                is_rewritten = each.kind == Kind.SIZE and each.other in images
-                is_replaced = is_rewritten or each.kind in (Kind.OLD, Kind.MOVED)
-                if is_replaced and files.is_within(each.path, read):
-                    found[each.path] = run.index.title
+        for run in beside(job.directory, job.name):
+            if is_wanted(run.index.title) or _has_stopped_ahead(run):
+                found |= dict.fromkeys(_updates_of(run), run.index.title)
     return found
+
+
+def doubt_of(run: LoggedRun) -> str:
+    """Say so if a run has built on files that another job left as no line-by-line run could."""
+    for other in filter(_has_stopped_ahead, beside(run.index.directory, run.index.folder)):
+        seen = {each.path for each in run.records() if each.kind in (Kind.LOOK, Kind.PRESENT)}
+        is_same_script = other.entry.script == run.entry.script
+        uneven = looks.early_markers(other) | (_updates_of(other) if is_same_script else set())
+        if used := seen & uneven:
+            return (
+                f"this run has used {named(used)}, which the stopped job {other.index.title!r} may"
+                f" have changed ahead of its tasks, so it is undone. {advice_on(other.index.title)}"
+            )
+    return ""
+
+
+def advice_on(title: str) -> str:
+    return f"To undo that job and take it over, add --job {shlex.quote(title)}. {AS_THEY_ARE}"
+
+
+def _has_stopped_ahead(run: LoggedRun) -> bool:
+    return bool(run.log[IS_AHEAD]) and not _is_live(run)
+
+
+def _updates_of(run: LoggedRun) -> set[str]:
+    records = run.records()
+    read = {each.path for each in records if each.kind == Kind.LOOK and each.b >= 0}
+    images = {each.other for each in records if each.kind == Kind.BLOCK}
+    return {
+        each.path
+        for each in records
+        if each.kind in (Kind.OLD, Kind.MOVED) or (each.kind == Kind.SIZE and each.other in images)
+        if files.is_within(each.path, read)
+    }
 
 
 def warn(run: LoggedRun, notify: Notify) -> None:

@@ -82,9 +82,7 @@ def begin(
     return run
 
 
-def reopen(
-    job: Job, version: str, work: list[members.Work], draws: list[str], notify: Notify
-) -> None:
+def reopen(job: Job, version: str, work: list[members.Work], notify: Notify) -> None:
     """Put other members' files back, as a run of a new job that then stops."""
     owners: dict[str, list[str]] = {}
     for each in work:
@@ -100,8 +98,6 @@ def reopen(
             for name in endings:  # The finished job's process has still to exit.
                 files.store(f"{run.folder}/{name}", None)
             files.store(f"{run.log_folder}/{members.OWNERS}", owners)
-            for token in draws:
-                run.saw_draw(token)
             for each in (each for each in work if each.saved):
                 if files.exists(each.path):
                     os.unlink(each.path)

@@ -63,6 +63,7 @@ class Plan:
     restyles: list[Restyle] = field(default_factory=list)
     foreign: list[str] = field(default_factory=list)  #: What the user said to undo, though theirs.
     kept: list[str] = field(default_factory=list)  #: What the user said to leave as it is.
+    removed: list[str] = field(default_factory=list)  #: What the run left, and the user took away.
     #: Where the strangers' rows begin that are to follow the next run's, in files that are foreign.
     late_rows: dict[str, int] = field(default_factory=dict)
 
@@ -166,5 +167,6 @@ def load(run: LoggedRun) -> Plan:
             Restyle(now(one), now(other), later and Metadata(*later), Metadata(*old))
         )
     plan.foreign, plan.kept = (list(map(now, fields[name])) for name in ("foreign", "kept"))
+    plan.removed = list(map(now, fields.get("removed", ())))
     plan.late_rows = {now(path): start for path, start in fields["late_rows"].items()}
     return plan

@@ -36,7 +36,8 @@ class Kind(StrEnum):
     LOOK = "l"  #: It was seen in the way `a`, with the size `b` and the time `c`.
     PRESENT = "e"  #: It is old, and was only asked about.
     OWN_LISTING = "D"  #: It is a new folder, and was listed.
-    NOT_UNDONE = "U"  #: It is the first untracked file that was changed.
+    NOT_UNDONE = "U"  #: It is untracked, and may have been changed.
+    DECLARED = "P"  #: A call has declared it. `a` says that the call updates it.
     CONNECT = "c"  #: The program `other` connected to this address. `a`: it is not the script.
     PROGRAM = "x"  #: This program was started.
     LIBRARY = "L"  #: This library was loaded.

@@ -100,7 +100,9 @@ def _undo(run: LoggedRun, choice: Choice, notify: Notify, variables: str) -> boo
     plan = conflicts.plan_undo(run, seal, choice, notify, others)
     neighbours.check(run, plan)
     _warn_of_circles(run, seal, notify)
+    _warn_of_idle_keep(run, choice, notify)
     applying.start_undo(run, plan)
+    run.entry.is_withdrawn |= bool(run.log[Head.REHEARSER])
     index.save()
     complete_steps(index, notify)
     return is_edited or bool(choice.kept_paths)
@@ -109,6 +111,7 @@ def _undo(run: LoggedRun, choice: Choice, notify: Notify, variables: str) -> boo
 def keep(index: Index, choice: Choice, notify: Notify, version: str = "") -> None:
     """Leave the files as the last run that did any work left them."""
     complete_steps(index, notify)
+    _take_back_rehearsal(index, notify)
     if (run := index.standing()) is None:
         if not index.runs or index.runs[-1].state != State.UNDONE or index.runs[-1].is_withdrawn:
             return
@@ -123,15 +126,34 @@ def keep(index: Index, choice: Choice, notify: Notify, version: str = "") -> Non
             run = earlier
     if run.log[IS_AHEAD] and choice.asks:
         _ask_if_uneven(run, choice)
-    run.entry.state, run.entry.kept_for = State.KEPT, _PRESUMED if choice.is_presumed else version
+    elif early := looks.early_markers(run):
+        notify(f"{named(early)} was made ahead of the job's tasks, and may lack its work")
+    is_passing = choice.is_presumed or choice.dry_run
+    run.entry.state, run.entry.kept_for = State.KEPT, _PRESUMED if is_passing else version
+
+
+def _take_back_rehearsal(index: Index, notify: Notify) -> None:
+    """A dry run or a rehearsal that was cut off has left nothing to go on from."""
+    if (run := index.standing()) and run.log[Head.REHEARSER]:
+        before = (
+            each for each in index.logged()[: run.entry.number] if not each.entry.is_withdrawn
+        )
+        last = next(reversed(list(before)), None)
+        withdraw(run, last if last and last.entry.state == State.UNDONE else None, notify)
+        if last and (last.entry.state, last.entry.kept_for) == (State.KEPT, _PRESUMED):
+            last.entry.state = State.STANDS
 
 
 def _ask_if_uneven(run: LoggedRun, choice: Choice) -> None:
     """Its files may be those of two moments. A new job minds that only if they show it."""
     late = looks.overtaken(records := run.records())
-    if late or not choice.fresh or looks.markers(records):
+    uneven = looks.uneven_updates(run)
+    if late or uneven or not choice.fresh or looks.markers(records):
         run.log[IS_AHEAD] = bool(choice.dry_run)
-        harm = f"{named(late)} lacks an update" if late else "a marker may lack its work"
+        harm = (
+            f"one of {named(uneven)} may lack an update" if uneven else "a marker may lack its work"
+        )
+        harm = f"{named(late)} lacks an update" if late else harm
         raise Refused(
             f"the stopped run changed files before those of earlier tasks were on disk, so {harm}."
             f" To undo that run, leave out --{'fresh' if choice.fresh else 'keep'}. To go on from"
@@ -169,6 +191,15 @@ def sealed(run: LoggedRun) -> Seal:
     tidying.sweep(run)
     tidying.shrink(run)
     return seal
+
+
+def _warn_of_idle_keep(run: LoggedRun, choice: Choice, notify: Notify) -> None:
+    changed = changed_paths(run.records()) if (kept := choice.kept_paths) else set()
+    has_match = any(files.is_within(path, changed) for path in kept)
+    if changed and not (has_match or any(files.is_within(path, kept) for path in changed)):
+        notify(
+            f"the stopped run changed nothing at {named(kept)}, so --keep keeps none of its work"
+        )
 
 
 def _warn_of_circles(run: LoggedRun, seal: Seal, notify: Notify) -> None:

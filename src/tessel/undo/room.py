@@ -63,6 +63,12 @@ def tend(run: LoggedRun, *, looks_ahead: bool) -> None:
         run.log[Head.MADE_ROOM] = wanted
 
 
+def note_double(run: LoggedRun, item: str, path: str) -> None:
+    """An undone run's leftover goes, since a later run has the same at a path."""
+    if status := files.status_of(path):
+        run.note(_DOUBLES, [item, path, status.st_size, status.st_mtime_ns])
+
+
 def give_back(run: LoggedRun, notify: Notify) -> None:
     """Its undo is about to be reversed. Its leftovers that went get their twins' bytes."""
     gone = [(run.relocate(i), run.relocate(p), rest) for i, p, *rest in run.noted(_DOUBLES)]
@@ -97,7 +103,7 @@ def _make_room(run: LoggedRun) -> bool:
             if _are_twins(path, item, status.st_size, status.st_ctime_ns) and files.exists(item):
                 files.sync([path, os.path.dirname(path)])
                 os.unlink(item)
-                each.note(_DOUBLES, [item, path, status.st_size, status.st_mtime_ns])
+                note_double(each, item, path)
                 has_freed = True
     return has_freed
 

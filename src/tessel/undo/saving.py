@@ -6,6 +6,7 @@ goes through `Saver.drop`.
 
 import itertools
 import os
+import shlex
 import shutil
 import stat
 
@@ -20,7 +21,7 @@ class Saver:
     def __init__(self, job_id: str) -> None:
         self._job_id = job_id
         self._saved: dict[str, list[str]] = {}  # The paths, by the folder that has their content.
-        self._targets: list[str] = []
+        self._targets: dict[str, str] = {}  # With the path of each.
         self._folders: dict[str, str] = {}
 
     def drop(self, item: str, path: str, root: str = "") -> None:
@@ -69,13 +70,25 @@ class Saver:
                 break
         os.makedirs(os.path.dirname(target), exist_ok=True)
         self._saved.setdefault(self._folders[root], []).append(path)
-        self._targets.append(target)
+        self._targets[target] = path
         return target
+
+    def commands(self) -> str:
+        """Return a shell's line that puts back what was saved, where its path is free."""
+        free: dict[str, list[str]] = {}
+        for target, path in self._targets.items():
+            if not files.exists(path):
+                free.setdefault(target.removesuffix(path), []).append(path)
+        lines = []
+        for mirror, paths in free.items():
+            top = next(filter(files.is_folder, files.upwards(os.path.commonpath(paths))), "")
+            lines.append(shlex.join(["cp", "-dRn", f"{mirror}{top}/.", f"{top}/"]))
+        return "; ".join(lines)
 
     def report(self, notify: Notify, what: str = "an earlier content of") -> None:
         """Make all that was saved durable, and say where it is."""
         files.sync(each for target in self._targets for each in files.upwards(target))
         for folder, paths in self._saved.items():
-            where = self._targets[0] if len(self._targets) == 1 else folder
+            where = min(self._targets) if len(self._targets) == 1 else folder
             notify(f"{what} {named(set(paths))} is now in {where}")
-        self._saved, self._targets = {}, []
+        self._saved, self._targets = {}, {}

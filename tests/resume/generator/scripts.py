@@ -107,8 +107,9 @@ STEPS = {
         'fill(m, "tmp@n/in")\nstep()\nos.rename("tmp@n", f"moved@n_{m}")\nos.mkdir("tmp@n")',
     ],
     "chance": [
-        'os.makedirs("set", exist_ok=True)\nmake(m, f"set/{uuid.uuid4().hex}")',
-        'os.makedirs("set", exist_ok=True)\nPath(f"set/{uuid.uuid4()}").write_text(str(score(m)))',
+        'os.makedirs("set", exist_ok=True)\nmake(m, f"set/{uuid.uuid4().hex}")\nos.listdir("set")',
+        'os.makedirs("set", exist_ok=True)\nPath(f"set/{uuid.uuid4()}").write_text(str(score(m)))\n'
+        'os.listdir("set")',
     ],
     "undeclared": ['tessel.barrier()\nundeclared("@f")\ntessel.barrier()'],
     "log": ['logging.getLogger().warning("member %s", int(score(m)))'],

@@ -2,12 +2,14 @@
 
 import gzip
 import os
+import re
+import shlex
 import shutil
 import signal
 import sqlite3
+import subprocess
 import sys
 import time
-import zlib
 from contextlib import closing
 from dataclasses import dataclass, replace
 
@@ -49,9 +51,7 @@ class Trial:
             self.runner = {"cluster": cluster.runner, "embedded": EMBEDDED, "python": PYTHON}[
                 plan.way
             ]
-        if any(stop.then == "argument" for stop in plan.stops):  # Or else it is another job.
-            name = f"--job=study-{zlib.crc32(bytes(root))}"
-            self.runner = replace(self.runner, words=(*self.runner.words, name))
+        self.is_named = False
 
     def run(self):
         self._set_up()
@@ -60,6 +60,8 @@ class Trial:
                 return verdict
             self.left.append(contents(self.work))
             self._change(stop.then)
+            if stop.then == "argument" and not self.is_named and (verdict := self._run_other_job()):
+                return verdict
         with self._start(self.runner) as running:
             outcome = running.finish()
         return self._failure(outcome) if outcome.status else self._judge(outcome)
@@ -123,6 +125,25 @@ class Trial:
                 (self.root / "analysis").write_text(str(max(files, key=os.path.getmtime)))
                 self._run_between({})
                 (self.root / "analysis").unlink()
+
+    def _run_other_job(self):
+        """It goes on from the files, as Python would. Or it asks, and its advice is taken."""
+        await_seals(self.work)
+        subprocess.run(["cp", "-a", self.work, left := self.root / "left"], check=True)
+        outcome = self._run_between({})
+        if advice := re.search(r"add (--job .*)\. To go on", outcome.stderr):
+            words = *self.runner.words, *shlex.split(advice[1])
+            self.runner, self.is_named = replace(self.runner, words=words), True
+            return None
+        got = outcome.stdout, contents(self.work)
+        self.work.rename(self.root / "actual")
+        left.rename(self.work)
+        with self._start(self.oracle) as running:
+            expected = running.finish()
+        is_same = expected.status or got == (expected.stdout, contents(self.work))
+        if is_same and outcome.status == expected.status:
+            return Verdict("right", report=outcome.report)
+        return Verdict("wrong", f"As another job, it should give {expected}\n{self._told(outcome)}")
 
     def _query(self):
         """A person comes after the watcher, which seals a run as soon as that has gone."""

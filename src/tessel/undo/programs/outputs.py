@@ -41,10 +41,15 @@ class Source(NamedTuple):
 
 class Shelf:
     def __init__(
-        self, folder: str, sights: Sights, leftovers: Callable[[], list[str]], is_dry: bool = False
+        self,
+        folder: str,
+        sights: Sights,
+        leftovers: Callable[[], list[str]],
+        on_taken: Callable[[str, str], None],
+        is_dry: bool = False,
     ) -> None:
         """`leftovers` gives the tops of all that undone runs had left. A dry run takes none."""
-        self._is_dry = is_dry
+        self._is_dry, self._on_taken = is_dry, on_taken
         self._folder, self._sights, self._leftovers = folder, sights, leftovers
         self._room = int(shutil.disk_usage(folder).free * _SHARE_OF_ROOM)
         self._large: dict[str, str] | None = None
@@ -137,7 +142,10 @@ class Shelf:
         if not output.sight:
             return output
         self._sights.note_replayed(path, output.sight)
-        return output if self._is_dry else self._spare(output, lstat(path))
+        if self._is_dry:
+            return output
+        self._on_taken(source.path, path)
+        return self._spare(output, lstat(path))
 
     def _spare(self, output: Output, status: stat_result) -> Output:
         if self._take_room(status.st_size):

@@ -280,7 +280,13 @@ class Recorder:
 
     @cached_property
     def _shelf(self) -> Shelf:
-        return Shelf(self._folder, self._sights, self._run.all_leftovers, self._run.is_dry)
+        return Shelf(
+            self._folder,
+            self._sights,
+            self._run.all_leftovers,
+            self._run.note_taken,
+            self._run.is_dry,
+        )
 
     @cached_property
     def _relay(self) -> Relay:
