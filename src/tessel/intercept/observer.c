@@ -49,6 +49,8 @@ static int before_path_call(Call *call, const PathCall *kind, const long with[6]
         note_program(path);
         return 0;
     case MAKES:
+        if (kind->number == SYS_mkdir || kind->number == SYS_mkdirat)
+            call->wanted.path = NULL; /* To find that its parent must be made first is no look. */
         return is_named ? before_making(call, at, path, false) : 0;
     case CHANGES:
         if (kind->number == SYS_truncate)

@@ -65,7 +65,8 @@ def plan_undo(
     plan = plans.make(run, model, survey.own_rows, applying.FOLDER, changed | unsure)
     _keep_new_modes(plan, model, seal)
     plan.kept, plan.late_rows = list(choice.kept_paths), late_rows
-    plan.removed = [path for path in seal.paths if not files.exists(path)]
+    made = {*seal.paths, *(each.path for each in records if each.kind == Kind.NEW)}
+    plan.removed = [path for path in made if not files.exists(path)]
     if shared := [each.then for each in plan.rewrites if each.theirs]:
         notify(f"the rows that others added to {named(shared)} stay, and come before the job's")
     return plan

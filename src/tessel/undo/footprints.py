@@ -87,6 +87,11 @@ class Footprint:
 
         return [p for p in self.undone.keys() - redone if p in self._seen or would_show(p)]
 
+    def forget_looks_of(self, maker: "Footprint") -> None:
+        """Leave out those that the undone run made too, before its files were there."""
+        self._seen -= maker._seen
+        self._listed -= maker._listed - maker._listed_late
+
     def _would_list(self, path: str) -> bool:
         folder = os.path.dirname(path)
         return (folder in self._listed or folder in self._own_listed) and not files.exists(path)

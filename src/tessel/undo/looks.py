@@ -142,11 +142,11 @@ def skipped_work(run: LoggedRun, tessels: Collection[str]) -> tuple[LoggedRun, l
         unrepeated = _not_undone(earlier) - _not_undone(run)
         unrepeated = {path for path in unrepeated if not files.is_within(path, tessels)}
         sizes = [status.st_size for status in map(files.status_of, unrepeated) if status]
-        missed = set(footprint.missed(set() if any(sizes) else again)) - redone
-        if missed and not sizes:
-            own = Footprint([earlier], plan)
-            missed = set() if again else missed - set(own.missed(own.perhaps_redone()))
-        if missed:
+        if not sizes:
+            if again:
+                continue
+            footprint.forget_looks_of(Footprint([earlier], plan))
+        if missed := set(footprint.missed(set() if any(sizes) else again)) - redone:
             return earlier, list(missed)
     return None
 
