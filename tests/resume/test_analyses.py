@@ -1,5 +1,7 @@
 """An edited run that only reads a stopped run's files is run on those, and prints once."""
 
+import socket
+
 import pytest
 
 from tests.support.scripts import PYTHON, SCRIPT, write_files
@@ -100,3 +102,24 @@ def test_the_models_start_from_the_first_files_after_a_failed_analysis(resume, c
     (tmp_path / "models").touch()
     outcome = cluster.runner.run(tmp_path / "work")
     assert (outcome.status, (tmp_path / "work/state").read_text()) == (0, "+"), str(outcome)
+
+
+def test_it_asks_if_the_second_go_does_not_print_the_same(cluster, tmp_path):
+    script = SOURCE.replace('"start\\nof"', "os.urandom(9)") + GLOB
+    write_files(
+        work := tmp_path / "work", {SCRIPT: script, "state": "", "input": "", "../models": "1"}
+    )
+    assert cluster.runner.run(work).status == 1
+    (tmp_path / "models").unlink()
+    outcome = cluster.runner.run(work)
+    assert outcome.status == 1 and "out/a" not in outcome.stdout, str(outcome)
+    assert "out/a" in cluster.runner.run(work, options=["--keep"]).stdout
+
+
+def test_it_asks_after_a_request_to_a_local_server(resume):
+    with socket.socket(socket.AF_UNIX) as server:
+        server.bind("")
+        server.listen()
+        connect = f"import socket; socket.socket(socket.AF_UNIX).connect({server.getsockname()})"
+        outcome = resume(GLOB + connect)
+    assert outcome.status == 1 and "--keep" in outcome.stderr, str(outcome)

@@ -106,3 +106,40 @@ save("store", "old")
     write_files(work, {SCRIPT: HEAD + script + 'save("store", "new")'})
     assert cluster.runner.run(work).status == 0
     assert [path.name for path in work.glob("store/*")] == ["new"]
+
+
+@pytest.mark.parametrize(
+    ("call", "change"),
+    [('["cat", "model"], cwd="link"', "ln -sfn new link"), ('["model"]', "cp new/model first")],
+)
+def test_a_program_runs_again_if_it_would_start_otherwise(stop, cluster, tmp_path, call, change):
+    setup = """mkdir work; cd work; mkdir old new first; ln -s old link
+        for n in old new; do printf '#!/bin/sh\necho %s' $n > $n/model; chmod +x $n/model; done"""
+    subprocess.run(setup, shell=True, cwd=tmp_path, check=True)
+    path = 'os.environ["PATH"] = "first:old:" + os.environ["PATH"]\n'
+    work = stop(path + f"print(subprocess.check_output({call}))")
+    subprocess.run(change, shell=True, cwd=work, check=True)
+    assert "new" in cluster.runner.run(work).stdout
+
+
+def test_a_program_runs_again_if_a_compiled_modules_source_differs(stop, cluster):
+    script = """
+os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
+Path("params.py").write_text("print({})")
+for turn in "123":
+    subprocess.run([sys.executable, "-c", "import params", turn])
+"""
+    work = stop(script.format(1))
+    write_files(work, {SCRIPT: HEAD + script.format(2)})
+    subprocess.run("rm __pycache__/params*", shell=True, cwd=work, check=True)
+    assert cluster.runner.run(work).stdout == "2\n2\n2\n"
+
+
+def test_a_program_that_asks_for_the_free_room_runs_again(stop, cluster):
+    script = (
+        'Path(tessel.untracked("../told")).write_bytes(subprocess.check_output("{}", shell=True))'
+    )
+    work = stop(script.format("stat -f . > /dev/null; echo $$"))
+    first = (work / "../told").read_text()
+    assert cluster.runner.run(work).status == 0
+    assert (work / "../told").read_text() != first

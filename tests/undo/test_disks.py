@@ -436,3 +436,26 @@ def test_an_account_that_is_not_root():
         project.run("--keep")
         assert {name: each[0] for name, each in project.files().items()} == left
         assert project.is_tidy()
+
+
+PUBLISHED = """
+if not os.path.exists("out"):
+    run.saw_declared(os.path.abspath("out"), is_update=False)
+    with run.acting_for(0):
+        Path("draft").write_text("whole"); os.{}("draft", "out")
+    os.fsync(os.open(".", 0))
+"""
+
+
+@pytest.mark.parametrize("way", ["link", "rename"])
+@pytest.mark.parametrize("flags", [[], ["--keep"]])
+def test_keep_takes_no_output_that_a_power_cut_has_emptied(disk, project, way, flags):
+    project.write(PUBLISHED.format(way))
+    subprocess.run(["sync", "-f", disk.top], check=True)
+    project.stop("--setup", NO_WATCHER, *flags)
+    with disk.power_cut():
+        pass
+    if not flags:
+        assert "out may be incomplete" in project.refusal("--keep")
+    project.run(*flags)
+    assert project.read("out") == "whole"

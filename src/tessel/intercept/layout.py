@@ -36,6 +36,7 @@ class Head(enum.IntEnum):
     HASTE = 14
     REHEARSER = 15
     IS_FULL = 16
+    KEEPS = 17
 
 
 def new_head() -> bytes:

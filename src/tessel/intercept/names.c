@@ -231,6 +231,23 @@ static void take_outlets(Call *call, const char *from, int to_at, const char *to
         call->at = to_at, call->outlets_go.path = to, call->outlets_go.old_length = strlen(from);
 }
 
+static long sync_content(void *context) {
+    const Site *site = context;
+    int file = RAW(openat, AT_FDCWD, site->path, O_RDONLY | O_CLOEXEC);
+    long error = file < 0 ? 0 : is_folder(site) ? RAW(syncfs, file) : RAW(fsync, file);
+    RAW(close, file);
+    return error == -EINVAL ? 0 : error;
+}
+
+/* Tessel is about to give this a name in the user's folder. Returns -1 if that must fail. */
+static int secure_output(const Site *from, const Site *to) {
+    if (!head->keeps || own_mark < 0 || strstr(to->path, STORE_NAME) ||
+        !(S_ISREG(from->self.stx_mode) || is_folder(from)))
+        return 0;
+    long error = apart(sync_content, (Site *)from);
+    return error ? fail(-error) : 0;
+}
+
 int before_link(Call *call, int at, const char *path, int following, int to_at,
                 const char *to_path) {
     Site from, to;
@@ -238,6 +255,8 @@ int before_link(Call *call, int at, const char *path, int following, int to_at,
     if (result || !call->is_link || find_site(&to, to_at, to_path, NO_FOLLOW))
         return result;
     const char *source = path && !find_site(&from, at, path, following) ? from.path : "";
+    if (*source && secure_output(&from, &to))
+        return -1;
     take_outlets(call, source, to_at, to_path);
     EACH_UNDO_LOG(log)
         await_result(call, add_record(log, HARD_LINK, to.path, (Facts){.other = source}));
@@ -348,6 +367,8 @@ int before_rename(Call *call, int at, const char *path, int to_at, const char *t
     }
     note_use(&from, S_ISREG(from.self.stx_mode) ? READS : ASKS_LINK, false);
     note_use(&to, ASKS_LINK, false);
+    if (secure_output(&from, &to))
+        return -1;
     note_untracked_change(&from);
     note_untracked_change(&to);
     if (is_folder(&from))

@@ -63,8 +63,13 @@ long sight_of(const char *path, How how, bool is_tracked) {
     if (S_ISLNK(status.stx_mode)) {
         RAW(readlinkat, AT_FDCWD, path, target, sizeof target - 1);
         digest = hash_text(target);
-    } else if (S_ISDIR(status.stx_mode) && how == LISTS) {
-        each_entry(path, digest_name, &digest);
+    } else if (S_ISDIR(status.stx_mode)) {
+        int folder = RAW(openat, AT_FDCWD, path, O_PATH | O_CLOEXEC);
+        if (descriptor_path(folder, target) >= 0 && strcmp(target, path))
+            digest = hash_text(target); /* Looks from inside it are noted by their real paths. */
+        RAW(close, folder);
+        if (how == LISTS)
+            each_entry(path, digest_name, &digest);
     } else if (S_ISREG(status.stx_mode)) {
         if (how == READS)
             digest = is_tracked && status.stx_size <= HASHED_BYTES
@@ -92,7 +97,21 @@ static bool is_calls_own(const char *path) {
     return find_slot((Key){NOTE, WROTE, hash_text(path), own_call});
 }
 
+static void note_sight(const char *path, How how);
+
+/* Python reads a module's compiled form in place of its source. */
+static __attribute__((noinline)) void note_source(const char *path, const char *cache) {
+    char source[PATH_MAX];
+    const char *name = strchr(cache + 1, '/');
+    strcpy(mempcpy(mempcpy(source, path, cache - path), name, strcspn(name, ".")), ".py");
+    if (is_tracked_path(source))
+        note_sight(source, READS);
+}
+
 static void note_sight(const char *path, How how) {
+    const char *cache = how == READS ? strstr(path, "/__pycache__/") : NULL;
+    if (cache)
+        return note_source(path, cache);
     if (is_ignored(path) || is_calls_own(path) || !is_first(LOOK, path, own_call << 8 | how))
         return;
     bool is_tracked = is_tracked_path(path);
@@ -117,6 +136,14 @@ void note_write(int file) {
         return;
     if (is_first(WROTE, "", mix(mix(status.stx_ino, own_call), head->open_calls)))
         add_record(CALLS, WROTE, "", (Facts){status.stx_ino});
+    give_log_lock();
+}
+
+/* No later run would be told the same, so the call is not recorded. */
+void note_room(const char *path) {
+    if (!own_call || !path || is_kernels(path) || RAW(faccessat, AT_FDCWD, path, F_OK) || !take_log_lock())
+        return;
+    add_record(CALLS, UNSEEN, path, (Facts){.other = "its free room was asked for"});
     give_log_lock();
 }
 

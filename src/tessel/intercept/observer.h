@@ -44,6 +44,7 @@ typedef struct {
     int64_t lease, haste; /* When those end, by the file system's clock. See `leases.c`. */
     int64_t rehearser; /* The script's process, if the run must do nothing that cannot be undone. */
     int64_t is_full;   /* The watcher's word: the store takes the room that the job needs. */
+    int64_t keeps;     /* The next run may go on from the files, so outputs appear only when durable. */
     _Alignas(1024) char unkept[HEAD_BYTES - 1024]; /* The path that made it give up. */
 } Head;
 
@@ -382,6 +383,7 @@ void note_loaded_libraries(void);
 extern THREADS_OWN bool has_loaded; /* Since this thread last called that. */
 void note_unseen(const char *path, const char *reason);
 void note_untracked_change(const Site *site);
+void note_room(const char *path);
 void end_if_rehearsal(void);
 void note_listener(int socket);
 bool names_accounts(const char *address);

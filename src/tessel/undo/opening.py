@@ -66,6 +66,7 @@ def begin(
         try:
             logged.log[Head.NOTES_GONE] = logged.entry.number > 0
             logged.log[Head.REHEARSER] = os.getpid() if choice.dry_run else 0
+            logged.log[Head.KEEPS] = choice.keep or bool(choice.kept_paths)
             room.prepare(logged)
             index.save()
             flags.put_up(job, index)

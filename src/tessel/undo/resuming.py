@@ -93,6 +93,8 @@ def _undo(run: LoggedRun, choice: Choice, notify: Notify, variables: str) -> boo
     folder_times.note_before_undo(run)
     seal = sealed(run)
     choice = side_files.kept_along(run, choice)
+    if choice.kept_paths:
+        _ask_if_unsynced(run, choice)
     outside.check(run, seal, choice, notify)
     side_files.put_back(run, seal, choice, notify)
     is_edited = looks.has_edited_input(run, seal)
@@ -124,6 +126,8 @@ def keep(index: Index, choice: Choice, notify: Notify, version: str = "") -> Non
         if earlier := better_than(run):
             withdraw(run, earlier, notify)
             run = earlier
+    if choice.asks:
+        _ask_if_unsynced(run, choice)
     if run.log[IS_AHEAD] and choice.asks:
         _ask_if_uneven(run, choice)
     elif early := looks.early_markers(run):
@@ -142,6 +146,23 @@ def _take_back_rehearsal(index: Index, notify: Notify) -> None:
         withdraw(run, last if last and last.entry.state == State.UNDONE else None, notify)
         if last and (last.entry.state, last.entry.kept_for) == (State.KEPT, _PRESUMED):
             last.entry.state = State.STANDS
+
+
+def _ask_if_unsynced(run: LoggedRun, choice: Choice) -> None:
+    """A loss of power may have left tasks' outputs with their names, and without their bytes."""
+    if not ((seal := seals.load(run)) and seal.is_by_times) or run.log[Head.KEEPS]:
+        return
+    declared = {each.path for each in run.records() if each.kind == Kind.DECLARED}
+    outputs = [p for p in seal.contents() if files.is_file(p) and files.is_within(p, declared)]
+    if not (choice.keep or choice.fresh):
+        outputs = [path for path in outputs if files.is_within(path, choice.kept_paths)]
+    if outputs:
+        run.log[Head.KEEPS] = not choice.dry_run
+        raise Refused(
+            f"the last run's machine was lost, so {named(outputs)} may be incomplete. To have that"
+            f" made again, leave out --{'fresh' if choice.fresh else 'keep'}. To go on from the"
+            " files as they are, give the same command again"
+        )
 
 
 def _ask_if_uneven(run: LoggedRun, choice: Choice) -> None:

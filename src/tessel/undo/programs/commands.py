@@ -34,6 +34,19 @@ class Command(NamedTuple):
     sinks: tuple[Sink, Sink] = Sink(), Sink()
     keeps_descriptors: bool = False
     is_awaited: bool = True  #: The thread that starts it does nothing until it has ended.
+    folder: str = ""  #: Where it starts, if not here.
+    program: str = ""  #: Unless a shell finds that.
+
+    def first_looks(self) -> list[str]:
+        """Return the paths that decide what starts. The observer sees it only from then on."""
+        folder = os.path.join(os.getcwd(), self.folder) if self.folder else os.getcwd()
+        places = [""] if "/" in self.program else os.get_exec_path(self.environment)  # type: ignore[arg-type]
+        found = [folder]
+        for place in places if self.program else ():
+            found.append(os.path.join(folder, place, self.program))
+            if os.access(found[-1], os.X_OK) and not os.path.isdir(found[-1]):
+                break
+        return found
 
 
 class Names:

@@ -167,7 +167,15 @@ def _command(process: Process, given: dict[str, Any], waiter: FrameType | None) 
         Sink(given["errwrite"], is_scripts=given["errread"] != INHERITED),
     )
     return Command(
-        encoded, environment, tuple(settings), stdin, sinks, not given["close_fds"], bool(waiter)
+        encoded,
+        environment,
+        tuple(settings),
+        stdin,
+        sinks,
+        not given["close_fds"],
+        bool(waiter),
+        os.fsdecode(given["cwd"] or ""),
+        os.fsdecode(given["executable"] or ("" if given["shell"] else encoded[0])),
     )
 
 

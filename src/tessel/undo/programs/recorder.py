@@ -49,6 +49,7 @@ class Call:
     began_ns: int
     input: Input | None
     streams: dict[int, Stream] = field(default_factory=dict)  #: By the program's descriptor.
+    looks: list[uses.Look] = field(default_factory=list)  #: Those from before its start.
     is_merged: bool = False  #: Its errors go where its output does.
     may_be_recorded: bool = True
     shares_sink: bool = False  #: With another program. Their lines cannot be told apart.
@@ -150,6 +151,7 @@ class Recorder:
         given = None if command.stdin is None else Input(command.stdin, self._reads)
         start, now = self._log[Head.LENGTH], self._now()
         call = Call(name, command, next(self._numbers), start, now, given)
+        call.looks = [uses.Look(p, "a", observer.sight(p, "a")) for p in command.first_looks()]
         call.is_merged, call.may_be_recorded = is_merged, not self._run.is_dry
         for own, (descriptor, is_scripts) in sinks.items():
             copy = self._draft(call, own)
@@ -177,7 +179,7 @@ class Recorder:
             files.upwards(os.fsdecode(call.command.environment.get(b"TMPDIR", b"")).rstrip("/"))
         )
         used.looks = [look for look in used.looks if look.how in "rl" or look.path not in way]
-        if (looks := self._sights.settle(used.looks, used.written)) is None:
+        if (looks := self._sights.settle(call.looks + used.looks, used.written)) is None:
             return
         absent = {look.path for look in looks if not look.sight} & used.written
         passing = {p for p in used.written if files.is_within(p, absent) and not files.exists(p)}
