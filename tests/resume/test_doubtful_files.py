@@ -139,7 +139,7 @@ def test_a_program_that_asks_for_the_free_room_runs_again(stop, cluster):
     script = (
         'Path(tessel.untracked("../told")).write_bytes(subprocess.check_output("{}", shell=True))'
     )
-    work = stop(script.format("stat -f . > /dev/null; echo $$"))
+    work = stop(script.format("df . > /dev/null; echo $$"))
     first = (work / "../told").read_text()
     assert cluster.runner.run(work).status == 0
     assert (work / "../told").read_text() != first

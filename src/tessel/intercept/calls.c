@@ -203,7 +203,7 @@ HOOK(int, chdir, (const char *path), LOOK(AT_FDCWD, FOLLOW), KERNEL(chdir, place
 HOOK(int, statfs, (const char *path, struct statfs *status), LOOK(AT_FDCWD, FOLLOW),
      KERNEL(statfs, place.path, status))
 HOOK(int, statvfs, (const char *path, struct statvfs *status), LOOK(AT_FDCWD, FOLLOW),
-     NEXT(statvfs)(place.path, status))
+     (note_room(place.path), NEXT(statvfs)(place.path, status)))
 ALIAS(statfs64, statfs);
 ALIAS(statvfs64, statvfs);
 HOOK(long, pathconf, (const char *path, int name), LOOK(AT_FDCWD, FOLLOW),

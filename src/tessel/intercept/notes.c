@@ -141,7 +141,8 @@ void note_write(int file) {
 
 /* No later run would be told the same, so the call is not recorded. */
 void note_room(const char *path) {
-    if (!own_call || !path || is_kernels(path) || RAW(faccessat, AT_FDCWD, path, F_OK) || !take_log_lock())
+    if (!own_call || !is_observed() || !path || is_kernels(path) ||
+        RAW(faccessat, AT_FDCWD, path, F_OK) || !take_log_lock())
         return;
     add_record(CALLS, UNSEEN, path, (Facts){.other = "its free room was asked for"});
     give_log_lock();

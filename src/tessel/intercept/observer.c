@@ -34,8 +34,6 @@ static int before_path_call(Call *call, const PathCall *kind, const long with[6]
     const char *path = (char *)with[kind->path], *second = (char *)with[kind->second_path];
     bool is_named = path && *path;
     call->wanted.at = at, call->wanted.path = path;
-    if (kind->number == SYS_statfs)
-        note_room(path);
     switch (kind->action) {
     case OPENS:
         return before_opening(call, at, path, flags);

@@ -20,7 +20,7 @@ from tessel.undo import (
 )
 from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused, named
 from tessel.undo.jobs import Index, LoggedRun, State
-from tessel.undo.records import CHANGES, IS_AHEAD, Head, changed_paths
+from tessel.undo.records import CHANGES, IS_AHEAD, Head, Kind, changed_paths
 from tessel.undo.saving import Saver
 from tessel.undo.seals import Seal
 

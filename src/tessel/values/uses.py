@@ -103,7 +103,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     twins: list[bytes] = []  #: If this only says that the task linked a file: all its names.
     keeps_time: bool = False  #: Whether one of the task's outputs has `time_ns`.
     #: These two come with no name. Folders whose times the task may have read: each with that
-    #: time, and whether it counts. And the random tokens that are in its files' names.
+    #: time, and whether it counts. Only reports that 0.4.0 stored have the second.
     folders: list[tuple[bytes, int, bool]] = []
     draws: list[str] = []
     attempt: int = 0  #: If this only says that a helper wrote meanwhile; see `LateWrite`.

@@ -1,6 +1,7 @@
 #: Wrong answers
-#: After an edit, a stopped run's file returns beside the new run's if their names differ, as by a time or a process's
-#: id, unless `uuid4`, `token_hex` or `tempfile` drew both. That can double a data set. The run names the file.
+#: After an edit, a stopped run's file returns beside the new run's if their names differ, as by a time or by chance,
+#: and the new run neither lists nor declares their folder. That can double a data set, as two runs under Python would.
+#: The run names the file.
 #: Shows: (?s)FAULT: 2 parts.*is back in place
 # See journal/edits-between-runs.md for the script that does the same, and wants both files.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

@@ -1,12 +1,10 @@
-"""What only a resume needs to know of a call: folders' times, and names that chance chose."""
+"""What only a resume needs to know of a call: folders' times."""
 
-from collections import deque
 from collections.abc import Iterator
 from stat import S_ISDIR
 
-from tessel.system import draws
 from tessel.trees.sights import FOLDER, status_of
-from tessel.trees.tree import DIRECTORY, WRITE, walk
+from tessel.trees.tree import DIRECTORY, WRITE
 from tessel.values import times
 from tessel.values.uses import Read, name_of
 from tessel.worker.files.layout import Use
@@ -14,24 +12,15 @@ from tessel.worker.files.statuses import Asking
 from tessel.worker.files.table import Entry
 from tessel.worker.files.view import View
 
-_MOST_DRAWS = 20_000
-
 
 class Remarks:
     def __init__(self, view: View) -> None:
-        self._view, self._drawn = view, deque[str](maxlen=_MOST_DRAWS)
-        draws.watch()
-        draws.listeners[:] = [self._drawn.append]
+        self._view = view
 
     def on_folders(self, uses: list[Use], entries: dict[str, Entry]) -> list[Read]:
         """The call has ended, and its files are still in place."""
         folders = list(self._folders(uses, entries)) if self._view.statuses.has_asked() else []
         return [Read(b"", FOLDER, folders=folders)] if folders else []
-
-    def on_names(self, uses: list[Use], entries: dict[str, Entry]) -> list[Read]:
-        """Its declared outputs have been collected."""
-        tokens = self._tokens(uses, entries) if self._drawn else []
-        return [Read(b"", FOLDER, draws=tokens)] if tokens else []
 
     def _folders(
         self, uses: list[Use], entries: dict[str, Entry]
@@ -47,13 +36,6 @@ class Remarks:
     def _asking(self, path: str, inode_on_disk: int = 0) -> Asking:
         ask, private = self._view.statuses.asking_of_folder, status_of(self._view.root + path)
         return max(ask(inode_on_disk), ask(private.st_ino if private else 0))
-
-    def _tokens(self, uses: list[Use], entries: dict[str, Entry]) -> list[str]:
-        drawn = draws.Tokens(self._drawn.copy())
-        self._drawn.clear()
-        names = [path for path, _ in walk(self._view.root)] if entries else []
-        names += (name for use in uses if use.mode & WRITE for name in use.catalog.census.items)
-        return sorted({token for name in names for _, token in drawn.found_in(name)})
 
 
 def _folders_from_disk(use: Use) -> Iterator[tuple[str, int]]:

@@ -322,7 +322,6 @@ class Sandbox:
             )
             left = [path for path, (mode, _) in self._collector.left.items() if mode]
             self.undeclared.add_reads(list(self._new_folders.reads(left, self._table)))
-        self.undeclared.add_reads(self._remarks.on_names(declared, entries))
         self._is_tidy = not (layout or self.view.given) or self.view.mirror.is_empty()
         if entries or not self._is_tidy or self._open_files.logs:
             self._hand_over(call, entries or dict(self._table.entries()), failed)
