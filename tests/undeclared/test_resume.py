@@ -228,3 +228,33 @@ def test_times_that_the_job_itself_has_moved_revoke_nothing(cluster, tmp_path):
     job.stop_part_way()
     outcome, ran = job.finish()
     assert not ran, outcome.stderr
+
+
+MADE_IN_EACH_RUN = """
+    import os, tempfile
+    from pathlib import Path
+    from control import pause, ran
+    from tessel import *
+
+    @task
+    def make():
+        Path("large").write_bytes(b"1" * 65 * 2**20)
+
+    @task
+    def read(out: WriteFile):
+        ran("read")
+        Path(out).write_text(open("large").read(3))
+
+    sync(make())
+    with tempfile.TemporaryDirectory() as folder:
+        sync(read(f"{folder}/out"))
+    os.remove("large")
+    pause()
+"""
+
+
+def test_large_files_and_temporary_folders_that_each_run_makes_revoke_nothing(cluster, tmp_path):
+    job = Job(tmp_path, cluster.runner, {SCRIPT: MADE_IN_EACH_RUN})
+    job.stop_part_way()
+    outcome, ran = job.finish()
+    assert not ran, outcome.stderr

@@ -2,7 +2,7 @@
 
 They are checked like any others. But they are made to be handed to tasks, so the script is quicker
 to wait before it uses one: see `undeclared.looks`. `TemporaryDirectory` folders lie in a folder of
-the job's own. With `--reuse` their names recur, so that it knows its calls again.
+the job's own. Their names recur in each of its runs, so that it knows its calls again.
 """
 
 import inspect
@@ -71,14 +71,14 @@ class Temporaries:
             self._note(folder.name)
             return folder
         with self._lock:
-            root, (parent, name) = self._root, os.path.split(folder.name)
-            if self._link.is_reusable:
-                line = linecache.getline(caller.f_code.co_filename, caller.f_lineno)
-                self._made[key := line.strip().encode()] += 1
-                middle = xxhash.xxh3_64_hexdigest(key, self._made[key])
-                name = os.path.basename(
-                    f"{given.get('prefix') or 'tmp'}{middle}{given.get('suffix') or ''}"
-                )
+            root, parent = self._root, os.path.dirname(folder.name)
+            line = linecache.getline(caller.f_code.co_filename, caller.f_lineno)
+            key = line.strip().encode() + os.fsencode("" if self._link.is_reusable else root)
+            self._made[key] += 1
+            middle = xxhash.xxh3_64_hexdigest(key, self._made[key])
+        name = os.path.basename(
+            f"{given.get('prefix') or 'tmp'}{middle}{given.get('suffix') or ''}"
+        )
         if os.path.realpath(parent) != os.path.dirname(root):
             return folder  # The script has chosen another place for temporary files since.
         os.mkdir(path := f"{root}/{name}", 0o700)
