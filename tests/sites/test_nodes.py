@@ -102,6 +102,20 @@ def test_all_ranks_have_one_view_of_files_and_the_result_is_line_by_line(machine
     assert_same(expected, actual)
 
 
+def test_a_file_and_a_listing_are_checked_on_every_machine(machines, tmp_path):
+    source = """
+    for command in "cat data/table || echo missing", "echo data/*":
+        print(*task(nodes=2)(ranks)(2, command))
+    """
+    write(work := tmp_path / "work", RANKS + source)
+    (work / "data").mkdir()
+    (work / "data/table").write_text("new\n")
+    machines.start("a", hidden=[work / "data"])
+    machines.start("b")
+    outcome = machines.cluster.runner.run(work, env=MPI_SETTINGS)
+    assert outcome.stdout == "new new\ndata/table data/table\n", str(outcome)
+
+
 LOSS = """
     @task(nodes=2)
     def model(run: ReadWriteDir):
