@@ -141,8 +141,12 @@ class Watched:
             hooks.before_entry(variable, self)
         name, before = name or (key and _name_by_contents(arguments)), self.cache.cache_info()
 
+        numbers = 0
+
         def compute() -> Any:
+            nonlocal numbers
             result = self._compute(*args, **kwargs)
+            numbers = self.tally.numbers_in(result) if key and name else 0
             if key and not self._is_watched:
                 self._name_inner_nans(key, self.cache.cache_info().misses - before.misses)
             return self._name_nans(result, key, arguments, is_sure=bool(name)) if key else result
@@ -160,7 +164,9 @@ class Watched:
                     # The script has to hear of them all, to know which a full cache has dropped.
                     self._tells_all |= is_late or _files_opened() != opens
                     hooks.tell("filled", key, name, is_made)
-            self.tally.note(key, name, _behind(arguments), result, _files_opened() != opens)
+            self.tally.note(
+                key, name, _behind(arguments), result, _files_opened() != opens, numbers
+            )
             return result
         finally:
             if key and not self._is_watched and self.cache.cache_info().misses != before.misses:

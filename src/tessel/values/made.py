@@ -10,6 +10,7 @@ from tessel.values import (
     codec,
     hooks,
     kept_nans,  # noqa: F401  It sets a hook.
+    members,
     properties,
     sources,
 )
@@ -42,6 +43,28 @@ def digest(value: Any) -> int | None:
     with contextlib.suppress(Exception):  # A cache may well keep an open file.
         return codec.fingerprint(value, _refuse_pending)
     return None
+
+
+def digest_of_numbers(value: Any) -> int:
+    """Digest the arrays and lists of numbers in a value, or a lone float. 0 is unknown.
+
+    Unlike a handle, an id or a time beside them, those may not differ between two fills.
+    """
+    if type(value) in ATOMS and not isinstance(value, float | complex):
+        return 0
+    found = [value] * (type(value) is not np.ndarray)
+    with contextlib.suppress(Exception):  # A cache may well keep an open file.
+        found += members.mutable_objects([value], _refuse_pending)
+        return codec.fingerprint(sorted(map(codec.fingerprint, filter(_is_numbers, found))))
+    return 0
+
+
+def _is_numbers(item: Any) -> bool:
+    if type(item) is np.ndarray:  # A long double has unused bytes.
+        return item.dtype.kind in "biufc" and item.dtype.char not in "gG"
+    if type(item) is list or type(item) is tuple:
+        return all(issubclass(cls, int | float | np.number) for cls in set(map(type, item)))
+    return issubclass(type(item), float | complex | np.inexact)
 
 
 def digest_of_sources(function: Any, *given: object) -> int:

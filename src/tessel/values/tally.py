@@ -12,6 +12,8 @@ from tessel.values.residue import OBJECT, SERIAL
 
 #: In place of a key's hash, it stands for any entries at all.
 ANY = 0
+#: An entry's digest has that of its numbers, as they were made, as a multiple of this.
+NUMBERS = 2**64
 _MOST_ENTRIES = 1024  #: That one task lists for one cache.
 #: The script's globals may change between any two fills. Past both, it looks only if it must.
 _FREE_LOOKS, _FREE_SECONDS = 32, 0.1
@@ -45,16 +47,23 @@ class Tally:
         self._owners: dict[int, tuple[object, str, list[_Fill]]] = {}
         self._count, self._looks, self._seconds = 0, 0, 0.0
 
-    def note(self, cache: str, name: str, given: list[Any], result: Any, has_opened: bool) -> None:
+    def note(
+        self, cache: str, name: str, given: list[Any], result: Any, has_opened: bool, numbers: int
+    ) -> None:
         """`given` is as for `sources.of`. What a file held is known only by what came of it."""
         self._count += 1
         entries = self._entries(cache, name, given, has_opened)
         if self._count > _MOST_ENTRIES and not has_opened:
             entries[ANY] = None
         elif type(result) in ATOMS:
-            entries[hash_of(name)] = hash64(marshal.dumps(result, 2))
+            entries[hash_of(name)] = hash64(marshal.dumps(result, 2)) + numbers * NUMBERS
         else:
-            entries[hash_of(name)] = made.digest(result)
+            digest = made.digest(result)
+            entries[hash_of(name)] = digest and digest + numbers * NUMBERS
+
+    def numbers_in(self, result: Any) -> int:
+        """Call it as an entry is made, before it is given what tasks have done to it."""
+        return made.digest_of_numbers(result) if self._count < _MOST_ENTRIES else 0
 
     def note_unseen(self, cache: str, name: str, given: list[Any]) -> None:
         self._entries(cache, name, given, False, must_look=True)[ANY] = None

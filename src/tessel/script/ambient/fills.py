@@ -1,7 +1,7 @@
 """Tasks, and the script, that fill one entry of a cache or a `cached_property`, each for itself.
 
 Line by line only the first would run the function. So what the others print is hidden, and it is an
-error if they find another result because a global or a file has changed since.
+error if they find another result because a global or a file has changed since, or other numbers.
 """
 
 import collections
@@ -37,10 +37,13 @@ class _Made:
             return False
         for key in entries.keys() & self.entries.keys():
             first, its_source = self.entries[key]
-            if None in (first, entries[key]):
+            if first is None or (new := entries[key]) is None:
                 if source != its_source and None not in (source, its_source):
                     return False
-            elif first != entries[key] and (source != its_source or source is None):
+            elif source != its_source or source is None:
+                if (first - new) % tally.NUMBERS:
+                    return False
+            elif len({first // tally.NUMBERS, new // tally.NUMBERS} - {0}) > 1:
                 return False
         return True
 
@@ -145,7 +148,7 @@ class Fills:
     ) -> None:
         made = self._made[cache].setdefault(self._own(objects), _Made())
         if not made.agrees_with(source, entries):
-            self._object(cache)
+            self._object(cache, ", or it is not repeatable")
         made.add(source, entries, is_tasks)
         self._nans.check(cache)
         if made.unlisted:
@@ -174,7 +177,7 @@ class Fills:
             elif is_tasks and not (agreements and is_repeatable):
                 tables[0].setdefault(key, {}).setdefault((digest, source, is_repeatable), place)
 
-    def _object(self, cache: str, other_cause: str = "") -> None:
+    def _object(self, cache: str, other_cause: str) -> None:
         name = _name_of(cache)
         problem = (
             f"an earlier task filled the cache of {name}, and an object, a global or a file that it"
