@@ -12,3 +12,6 @@
 137 with no kill seen is still believed the third time, since a program may exit so by itself.
 
 **Test.** `test_a_program_that_is_killed_again_and_again_is_never_believed`, in `tests/promises/test_programs_troubles.py`.
+
+**Wrong guess.** At first every kill that no hook had seen being sent was void. That stopped a correct task whose static program ends
+itself. Such a program, a terminal and a limit on CPU time send signals unseen, so with those a kill is still only a doubt.

@@ -166,6 +166,30 @@ def test_a_program_that_is_killed_again_and_again_is_never_believed(cluster, tmp
     assert outcome.stdout == "again\n", str(outcome)
 
 
+def test_a_program_may_end_by_its_limit_or_its_terminal(cluster, tmp_path):
+    body = """
+        import pty, signal
+
+        @task
+        def limited():
+            return os.system("ulimit -t 1; exec sh -c 'while :; do :; done'")
+
+        @task
+        def hung_up():
+            child, terminal = pty.fork()
+            if not child:
+                signal.signal(signal.SIGHUP, signal.SIG_DFL)  # The tests may run under `nohup`.
+                os.execvp("sh", ["sh", "-c", "echo; exec sleep 600"])
+            os.read(terminal, 1)
+            os.close(terminal)
+            return os.waitpid(child, 0)[1]
+
+        print(*tessel.sync([limited(), hung_up()]))
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "9 1\n", str(outcome)
+
+
 def test_a_task_that_handles_its_own_signals_runs_once(cluster, tmp_path):
     body = """
         import signal

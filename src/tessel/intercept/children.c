@@ -100,6 +100,16 @@ __attribute__((constructor)) static void prepare_to_wait(void) {
     errno = error;
 }
 
+/* A terminal and a limit on CPU time send signals that pass no hook, as a static program does. */
+__attribute__((constructor)) static void note_unseen_senders(void) {
+    int error = errno;
+    struct rlimit limit;
+    bool is_limited = !getrlimit(RLIMIT_CPU, &limit) && limit.rlim_max != RLIM_INFINITY;
+    if ((is_limited || isatty(0) || isatty(1)) && is_viewing())
+        add_state(MAY_SIGNAL);
+    errno = error;
+}
+
 /* For the worker, from which `readlink` hides the private tree. */
 int tessel_view_is_private(const char *link) {
     char path[PATH_MAX] = "";

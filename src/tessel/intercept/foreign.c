@@ -90,8 +90,10 @@ bool is_traced(void) {
 }
 
 void run_foreign(const char *path, char **arguments) {
-    if (is_viewing())
+    if (is_viewing()) {
+        add_state(MAY_SIGNAL);
         note_fault(UNSEEN_WRITES);
+    }
     if (is_observed()) {
         note_program(path);
         note_look(AT_FDCWD, path, READS);

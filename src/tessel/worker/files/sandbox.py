@@ -41,6 +41,7 @@ from tessel.worker.files.table import (
     HAS_UNTRACED,
     LOCKED,
     LOST_PROGRAM,
+    MAY_SIGNAL,
     MODE_SET,
     NOTED,
     OUT_OF_TURN,
@@ -85,6 +86,7 @@ class Sandbox:
         self.saw_order = False
         #: Whether the unit is to end here. A later call's failure could have it all run again.
         self.must_stop = False
+        self.is_void = False  #: Whether a signal surely came from outside.
         self.lost_program = (
             False  #: Whether the last call's seems to have been killed from outside.
         )
@@ -95,7 +97,7 @@ class Sandbox:
     ) -> None:
         """Start a unit."""
         self._table.set_busy(is_busy=True)
-        self.must_stop = self.lost_program = False
+        self.must_stop = self.lost_program = self.is_void = False
         self._outputs = outputs
         self._calls, self._inputs, self._counted = calls, inputs, False
         root, notes = self.view.root, self._notes
@@ -187,6 +189,7 @@ class Sandbox:
             with self._table:
                 self.undeclared.add_reads(untraced.unseen_reads(self._table, self.view.root))
         self.lost_program = state & (LOST_PROGRAM | SENT_SIGNAL) == LOST_PROGRAM
+        self.is_void |= self.lost_program and not state & (MAY_SIGNAL | HAS_UNTRACED)
         self.must_stop = bool(state & (TOOK_TURN | OUT_OF_TURN)) or self.lost_program
         try:
             with self._table:
