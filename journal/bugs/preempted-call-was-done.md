@@ -9,6 +9,6 @@
 **Fix.** `intercept/interrupts.c` stands in front of each handler for the signals that people and batch systems send. If the
 sender is not the task's, the attempt is void, as if its worker had been killed.
 
-**Cost.** A task that you signal only to ask for its progress runs again. Static programs, `sigwait` and `signalfd` are not seen.
+**Cost.** A task that you signal only to ask for its progress runs again. Static programs and `signalfd` are not seen.
 
 **Test.** The cases `handled` and `trapped` in `tests/promises/test_programs_troubles.py`.

@@ -84,6 +84,24 @@ def simulate(marks):
 
 print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
 """
+AWAITED = """
+import signal
+
+@task
+def simulate(marks):
+    if os.listdir(marks):
+        return "again"
+    if not os.fork():
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        os.mkdir(f"{marks}/{os.getpid()}")
+        signal.sigwait([signal.SIGTERM])
+        os._exit(0)
+    os.wait()
+    return "cut short"
+
+print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+"""
+FORKED = AWAITED.replace("SIGTERM", "SIGALRM")
 TRAPPED = SWALLOWED.replace("mkdir", "trap exit TERM; mkdir").replace(
     "exec sleep 600", "while sleep 0.01; do :; done"
 )
@@ -127,7 +145,7 @@ int main(int count, char **words) {
 @pytest.mark.parametrize(
     "source",
     [
-        *(KILLED, SWALLOWED, HANDLED, TRAPPED, AFTER_OWN_SIGNALS),
+        *(KILLED, SWALLOWED, HANDLED, TRAPPED, AWAITED, FORKED, AFTER_OWN_SIGNALS),
         AFTER_THE_SAME_SIGNAL.replace("START", "subprocess.getoutput"),
         AFTER_THE_SAME_SIGNAL.replace("START", "os.system"),
     ],
@@ -136,6 +154,8 @@ int main(int count, char **words) {
         "swallowed",
         "handled",
         "trapped",
+        "awaited",
+        "forked",
         "own-signals",
         "same-signal",
         "same-signal-system",

@@ -46,6 +46,8 @@ pid_t wait3(int *status, int options, struct rusage *usage) {
     return wait4(-1, status, options, usage);
 }
 
+pid_t wait(int *status) { return wait4(-1, status, 0, NULL); }
+
 pid_t waitpid(pid_t child, int *status, int options) { return wait4(child, status, options, NULL); }
 
 int waitid(idtype_t kind, id_t child, siginfo_t *news, int options) {

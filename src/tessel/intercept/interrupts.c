@@ -81,6 +81,26 @@ sighandler_t sysv_signal(int number, sighandler_t handler) {
 }
 ALIAS(__sysv_signal, sysv_signal);
 
+int sigtimedwait(const sigset_t *set, siginfo_t *info, const struct timespec *timeout) {
+    siginfo_t own;
+    int number = NEXT(sigtimedwait)(set, info = info ?: &own, timeout), error = errno;
+    if (is_outside_signal(number) && is_viewing() && !is_tasks_own(number, info))
+        add_state(LOST_PROGRAM);
+    errno = error;
+    return number;
+}
+
+int sigwaitinfo(const sigset_t *set, siginfo_t *info) { return sigtimedwait(set, info, NULL); }
+
+int sigwait(const sigset_t *set, int *number) {
+    int found;
+    while ((found = sigtimedwait(set, NULL, NULL)) < 0)
+        if (errno != EINTR)
+            return errno;
+    *number = found;
+    return 0;
+}
+
 int raise(int number) {
     if (is_outside_signal(number) && is_viewing())
         note_sent(getpid(), getppid(), number);

@@ -36,6 +36,7 @@ EARLIER_RELEASE = "earlier release"
 #: Begins the key of a note for each folder that a job has run in; see `tessel.master.moves`.
 FOLDER_NOTE = "folder."
 TAKE, REDO = "take", "redo"  #: What may become of results that an earlier release made.
+TAKEN = "old results taken"  #: The master adds this note if the user has chosen that.
 _RENAMED_LEVELS = 3  # A job's folder, and those above it that are searched for under new names.
 _TAG = re.compile(r" @[0-9a-f]{16}\Z")
 ARRAY_INDICES = ["SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"]

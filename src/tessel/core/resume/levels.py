@@ -7,7 +7,7 @@ higher level says what the user chose for all before it, so the question is aske
 from tessel.core.hosts import Halt
 from tessel.core.ledger import ANSWER_LEVEL, Batch, Ledger, PositionalBatch
 from tessel.core.resume.records import Records
-from tessel.protocol.job_names import REDO, TAKE
+from tessel.protocol.job_names import REDO, TAKE, TAKEN
 
 #: What each level has mended in tasks' outcomes.
 MENDED = {
@@ -52,6 +52,7 @@ class Levels:
             raise Halt(self._question(count))
         self._ledger.answer_when_durable(-1)  # No request has that number.
         if choice == TAKE:
+            self._ledger.batch.notes[TAKEN] = b"1"
             return "taking an earlier release's results. A call whose form has changed runs again"
         self._records.void_all()
         self._ledger.batch.voids_earlier = True
