@@ -21,6 +21,7 @@ class Entry:
     kind: str
     text: str
     symptom: str
+    is_steady: bool
 
 
 def read_entry(script):
@@ -28,7 +29,9 @@ def read_entry(script):
     lines = [line.removeprefix("#: ") for line in head]
     if len(lines) < 3 or lines[0] not in KINDS or not lines[-1].startswith("Shows: "):
         raise ValueError(f"{script} does not begin with an entry. See {FOLDER.parent}/README.md.")
-    return Entry(script, lines[0], " ".join(lines[1:-1]), lines[-1].removeprefix("Shows: "))
+    is_steady = not lines[-2].startswith("Varies: ")
+    text = " ".join(lines[1 : -1 if is_steady else -2])
+    return Entry(script, lines[0], text, lines[-1].removeprefix("Shows: "), is_steady)
 
 
 def read_entries():

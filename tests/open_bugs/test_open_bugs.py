@@ -5,6 +5,7 @@ import ctypes
 import os
 import re
 import tempfile
+from importlib.util import find_spec
 
 import psutil
 import pytest
@@ -24,8 +25,12 @@ class BugShows(Exception):
     """The only outcome that is expected. Any other failure is the script's, or another bug."""
 
 
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="an open bug")
-@pytest.mark.parametrize("entry", read_entries(), ids=lambda entry: entry.script.stem)
+def expected_failure(entry):
+    mark = pytest.mark.xfail(strict=entry.is_steady, raises=BugShows, reason="an open bug")
+    return pytest.param(entry, marks=mark, id=entry.script.stem)
+
+
+@pytest.mark.parametrize("entry", [*map(expected_failure, read_entries())])
 def test_open_bug(entry, tmp_path):
     find_fault = compare_with_oracle if entry.script.suffix == ".py" else run_shell
     # Not under `tmp_path`, which other accounts cannot enter.
@@ -69,6 +74,9 @@ def no_process_left():
 
 def compare_with_oracle(script, tmp_path, settings):
     """Describe how Tessel's run differs from the oracle's, if it does."""
+    for library in re.findall(r"# needs (\w+)", script.read_text()):
+        if not find_spec(library):
+            pytest.skip(f"It needs {library}.")
     outcomes = []
     for name, runner in ("expected", ORACLE), ("actual", EMBEDDED):
         (folder := tmp_path / "work").mkdir()

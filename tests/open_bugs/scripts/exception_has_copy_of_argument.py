@@ -1,0 +1,32 @@
+#: Wrong answers
+#: A task's exception holds a copy of its written argument, so a handler's repair is lost. Repair the argument itself.
+#: Shows: another stdout: exit status 0
+"""A task's exception holds the array that it was writing, and the handler repairs that array.
+
+The exception has a copy, so the repair is lost. It passes if the handler repairs `state`.
+"""
+
+import numpy as np
+
+from tessel import ReadWrite, task
+
+
+class BlewUp(Exception):
+    def __init__(self, field):
+        self.field = field
+
+
+@task
+def step(state: ReadWrite[np.ndarray]):
+    state *= 10
+    if state.max() > 500:
+        raise BlewUp(state)
+
+
+state = np.ones(2)
+for year in range(4):
+    try:
+        step(state)
+    except BlewUp as error:
+        error.field[:] = 1
+print(state)
