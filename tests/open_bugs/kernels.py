@@ -51,12 +51,15 @@ class Kernel:
                 error = f"{content['ename']}: {content['evalue']}"
             elif kind == "display_data":
                 pictures += "image/png" in content["data"]
-            elif message["parent_header"].get("msg_id") == sent:
-                if content.get("execution_state") == "idle":
-                    return Cell(text["stdout"].strip(), text["stderr"], error, pictures)
+            elif (
+                message["parent_header"].get("msg_id") == sent
+                and content.get("execution_state") == "idle"
+            ):
+                return Cell(text["stdout"].strip(), text["stderr"], error, pictures)
 
     def must(self, code):
-        assert not (cell := self.run(code)).error, cell.error
+        cell = self.run(code)
+        assert not cell.error, cell.error
         return cell.out
 
     def shut_down(self):
