@@ -9,7 +9,7 @@
 freed last, so a new array often holds the very numbers that the task then writes.
 
 **Fix.** NumPy's allocator gives zeros during every fill, in workers and in the script. That does not reach other fills that
-differ between processes, such as an unseeded draw; see `cached_draw_differs_by_worker`.
+differ between processes, such as an unseeded draw; see [those](random-entry-differed.md).
 
 **Cost.** A fill's arrays come from `calloc`.
 

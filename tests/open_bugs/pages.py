@@ -25,9 +25,13 @@ def current_pages():
 
 
 def _folded(kind, group):
-    firsts = ((re.split(r"(?<=\.) ", entry.text)[0], entry) for entry in group)
-    items = "".join(f"- {sentence} {_link(entry, '')}\n" for sentence, entry in firsts)
+    items = "".join(f"- {_first_sentence(entry)} {_link(entry, '')}\n" for entry in group)
     return f"\n<details><summary>{kind}: {len(group)}</summary>\n\n{items}\n</details>\n"
+
+
+def _first_sentence(entry):
+    without_links = re.sub(r"\[([^][]*)\]\([\w-]+\.md[^)]*\)", r"\1", entry.text)
+    return re.split(r"(?<=\.) ", without_links)[0]
 
 
 def _link(entry, root):
