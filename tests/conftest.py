@@ -86,3 +86,9 @@ def cluster(tmp_path_factory, private_environment):
     """Two nodes of two slots, shared by all tests of one pytest process. Do not harm it."""
     with running_cluster(tmp_path_factory.mktemp("shared-cluster"), nodes=2, slots=2) as running:
         yield running
+
+
+def pytest_runtest_logreport(report):
+    """Show a failure at once, since the summary may be twenty minutes away."""
+    if report.failed and os.environ.get("CI") and "PYTEST_XDIST_WORKER" not in os.environ:
+        print(f"\nFAILED {report.nodeid}\n{report.longreprtext[-2000:]}", flush=True)
