@@ -1,4 +1,5 @@
 import contextlib
+import os
 import stat
 
 import hypothesis
