@@ -1,8 +1,8 @@
-# A lone head could confirm an entry that was only in memory
+# A lone head confirmed an entry that was only in memory
 
-**Found by** a model-run tester, by reading. It was not reproduced on a disk.
+**Found by** a model-run tester, by reading, and then shown by another (`head_confirms_after_failed_flush.sh`).
 
-**It showed as** nothing so far. It needs a failed `fsync` or a kill in a commit, and then a loss of power.
+**It showed as** a job that had lost records, after a passing write error and a loss of power.
 
 **Cause.** SQLite recovers its log from the page cache. A repeated append then finds its entry, and is confirmed with no
 write.

@@ -58,9 +58,9 @@ def test_revoke_says_what_is_left_of_an_account_that_acted_as_the_owner(root, an
 
 
 def test_tasks_have_the_groups_that_the_account_has_now(folder, root, ann):
-    def set_groups(primary, other):
-        (folder / "passwd").write_text(f"root:x:0:0::/:\n61001:x:61001:{primary}::{ann.home}:\n")
-        (folder / "group").write_text(f"team:x:{other}:61001\n")
+    def set_groups(primary, other, name="61001"):
+        (folder / "passwd").write_text(f"root:x:0:0::/:\n{name}:x:61001:{primary}::{ann.home}:\n")
+        (folder / "group").write_text(f"team:x:{other}:{name}\n")
 
     source = WHO.replace("os.getuid()", "os.getgid(), os.getgroups()")
     mounts = "".join(f"mount --bind {folder}/{name} /etc/{name}; " for name in ("passwd", "group"))
@@ -71,5 +71,5 @@ def test_tasks_have_the_groups_that_the_account_has_now(folder, root, ann):
         assert ann.run_script(source) == "(61001, [61001, 61601])\n"
         set_groups(61001, 61602)
         assert ann.run_script(source) == "(61001, [61001, 61602])\n"
-        set_groups(61500, 61602)
+        set_groups(61500, 61602, "ann")  # It was admitted by its number.
         assert ann.run_script(source) == "(61500, [61500, 61602])\n"

@@ -11,6 +11,7 @@ from tests.cluster.heads import is_alive, kill, members, refusal
 from tests.cluster.test_scripts import assert_finishes, paused_script
 from tests.support.clusters import running_cluster
 from tests.support.commands import TESSEL, Command, tessel, wait_until
+from tests.support.scripts import SCRIPT, write_files
 
 
 def await_absence(cluster, *names):
@@ -80,7 +81,8 @@ def test_silent_nodes_that_are_drained_do_not_come_back(tmp_path, head):
         assert list(members(cluster)) == ["head0", "node0", "node1"]
 
 
-def test_a_job_with_no_record_is_named(tmp_path):
+@pytest.mark.parametrize("is_down", [False, True])
+def test_a_job_with_no_record_is_named(tmp_path, is_down):
     with running_cluster(tmp_path / "c", nodes=3) as cluster:
         with paused_script(cluster, tmp_path):
             [job] = cluster.status()["jobs"]
@@ -88,5 +90,27 @@ def test_a_job_with_no_record_is_named(tmp_path):
         shutil.rmtree(cluster.folder / "data/head0")
         cluster.up()
         holder = max(cluster.status()["nodes"], key=lambda node: node["stored_bytes"])
+        if is_down:
+            kill(holder)
+            await_absence(cluster, holder["name"])
+        wait_until(lambda: cluster.status()["jobs"], "the head to notice the job")
         said = refusal("drain", "--cluster", cluster.folder, holder["name"])
         assert f"tessel discard {job['id'][:8]}" in said
+
+
+def test_nothing_is_drained_by_records_that_the_nodes_know_to_be_old(tmp_path):
+    source = "import os, tessel\nfor n in range(%d):\n    print(tessel.task(os.urandom)(n))\n1 / 0"
+    with running_cluster(tmp_path / "c") as cluster:
+        disk = cluster.folder / "data/head0"
+        for count in 1, 4:
+            write_files(tmp_path / "work", {SCRIPT: source % count})
+            assert "ZeroDivisionError" in cluster.runner.run(tmp_path / "work").stderr
+            cluster.down()
+            if count == 1:
+                shutil.copytree(disk, tmp_path / "backup")
+                cluster.up()
+        shutil.rmtree(disk), shutil.move(tmp_path / "backup", disk)
+        tessel("up", "--cluster", cluster.folder, "--nodes", 4)
+        assert "have lost records" in refusal(
+            "drain", "--cluster", cluster.folder, "node0", "node1"
+        )

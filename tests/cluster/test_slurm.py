@@ -214,9 +214,11 @@ def test_three_allocations_end_with_no_warning_and_lose_their_local_disks(slurm,
         wait_for(f"reached{year}")
         status = json.loads(tessel("status", "--cluster", cluster, "--json"))
         members = [psutil.Process(one["pid"]) for one in status["nodes"] + status["heads"]]
+        templates = [child for member in members for child in member.children()]
         for action in psutil.Process.suspend, psutil.Process.kill:
             for member in members:
                 action(member)
+        wait_until(lambda: not any(map(is_alive, templates)), "the templates to tidy up")
         large = [
             [file.name for file in folder.glob("*/packs-*/**/*.*") if file.suffix[1:].isdigit()]
             for folder in (local, cluster / "data")

@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import signal
 import subprocess
 import sys
 
@@ -16,9 +15,9 @@ from tessel.launch.network import lasting_ports
 from tessel.launch.ssh import SshLauncher
 from tessel.net.cluster import Cluster, HeadPlan, NodePlan, Settings
 from tessel.system.errors import ClusterError
-from tests.cluster.heads import is_alive, refusal
+from tests.cluster.heads import is_alive, kill, refusal
 from tests.support import clusters
-from tests.support.commands import Command, tessel, wait_until
+from tests.support.commands import TESSEL, Command, tessel, wait_until
 
 MACHINES = {"ash": "127.0.0.2", "elm": "127.0.0.3", "oak": "127.0.0.4"}
 
@@ -60,7 +59,7 @@ def test_three_machines_get_three_heads_with_etcd_and_tls(sshd, etcd, tmp_path):
         assert settings.tls and settings.runs_etcd
         assert [head.host for head in settings.heads] == list(MACHINES.values())
         assert [node["cores"] for node in status["nodes"]] == [2, 1, 3]
-        os.kill(status["heads"][1]["pid"], signal.SIGKILL)
+        kill(status["heads"][1])
         wait_until(lambda: not cluster.status()["heads"][1]["alive"], "the head to be down")
         tessel("up", *where)
         status = cluster.status()
@@ -76,6 +75,8 @@ def test_three_machines_get_three_heads_with_etcd_and_tls(sshd, etcd, tmp_path):
         said = tessel("up", *where, "--hosts", tmp_path / "fewer")
         assert "keep their sizes" in said
         assert "until you `tessel drain` them: node2." in said
+        with Command([TESSEL, "drain", *where, "--machine", "oak"]) as drain:
+            assert drain.wait() == 0 and "head2 stays on oak" in drain.stderr, str(drain)
         (cluster.folder / "cluster.json").write_text("{")
     finally:
         cluster.down()

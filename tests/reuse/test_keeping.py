@@ -100,14 +100,17 @@ def test_kept_results_give_way_to_a_running_job(tmp_path):
 
 
 def test_which_jobs_a_cluster_drops():
-    def dropped(count, rooms, size=10, are_records_full=False):
+    def dropped(count, rooms, size=10, are_records_full=False, **state):
         jobs = [Job(str(n), "", "ann", 1, -n, kept=n > 0) for n in range(count + 1)]
         nodes = [NodeStatus(0, 0, 0, {job.id: size for job in jobs}, room) for room in rooms]
-        return [job.id for job in surplus(jobs, nodes, are_records_full=are_records_full)]
+        return [job.id for job in surplus(jobs, nodes, are_records_full=are_records_full, **state)]
 
     assert dropped(3, [30, 30]) == []
     assert dropped(3, [29, 29]) == ["3"]
     assert dropped(3, [-5, 100, 100]) == []
     assert dropped(3, [-100, 1000]) == ["3", "2", "1"]
+    assert dropped(3, [-100, 1000], is_idle=True) == []
+    assert dropped(3, [-100], is_idle=True, is_whole=False) == []
+    assert dropped(3, [29, 29], is_idle=True) == ["3"]
     assert dropped(3, [30, 30], are_records_full=True) == ["3"]
     assert dropped(MOST_KEPT + 1, [1, 1], size=0) == [str(MOST_KEPT + 1)]

@@ -275,3 +275,12 @@ def test_nodes_that_are_added_take_no_gpu_that_another_has(tmp_path, monkeypatch
         tessel("up", "--cluster", cluster.folder, "--nodes", 4)
         seen = with_client(Cluster(cluster.folder), lambda heads: heads.ask(Survey(nodes=True)))
     assert sorted(gpu for node in seen.nodes for gpu in node.presence.member.gpus) == [*"0123"]
+
+
+def test_a_signal_that_only_the_nodes_ignore_reaches_a_tasks_program(tmp_path):
+    write(tmp_path / "work", 'print(task(subprocess.call)(["sh", "-c", "kill -HUP $$"]))')
+    with running_cluster(tmp_path / "c", slots=1) as cluster:
+        cluster.down()
+        with Command(["nohup", TESSEL, "up", "--cluster", cluster.folder]) as up:
+            assert up.wait() == 0
+        assert cluster.runner.run(tmp_path / "work").stdout == "-1\n"

@@ -133,7 +133,10 @@ def drain_nodes(cluster: Cluster, names: list[str], machines: list[str]) -> list
             f"draining {some_of([*leaving])} would leave too few nodes for two copies"
         )
     live = [name for name, node in leaving.items() if node.ready]
-    _refuse_unknown_jobs(state, live)
+    _refuse_unknown_jobs(state, list(leaving))
+    held = {job for name in live for job in leaving[name].jobs}
+    for job in (job for job in state.jobs if job.id in held and job.state != "running"):
+        asyncio.run(repair(cluster, job.id))  # It refuses a ledger that the nodes know to be old.
     if down := [name for name in leaving if name not in live]:
         print(
             f"tessel: {some_of(down)}: down, so jobs copy its data from elsewhere", file=sys.stderr
@@ -149,6 +152,13 @@ def drain_nodes(cluster: Cluster, names: list[str], machines: list[str]) -> list
     for name in leaving:
         if not processes.is_running(cluster, name):  # Or `down` would not find it.
             processes.forget(cluster, name)
+    places = {node.machine for node in settings.nodes if node.name in leaving} - {""}
+    for head in (head for head in settings.heads if head.machine in places and head.port):
+        print(
+            f"tessel: {head.name} stays on {head.machine}, and cannot move. The cluster cannot"
+            " start without it; to give that machine up, finish the jobs and make a new cluster",
+            file=sys.stderr,
+        )
     return list(leaving)
 
 

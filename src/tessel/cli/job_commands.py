@@ -80,6 +80,7 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
     from tessel.client.link import print_notice
     from tessel.paths.transaction import job_of
     from tessel.undo.earlier import converting
+    from tessel.undo.owners import discard_log
 
     if bool(names) == every:
         raise ClusterError("name the jobs to discard, or give --all")
@@ -109,7 +110,8 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
                 converting.give_up(job.folder, job.name, job.id, print_notice)
                 if job.folder:
                     attempt_folders.remove_all(job.folder, job.id)
-                    undo.discard(job_of(job.folder, job.name), print_notice)
+                    log, is_cancelled = job_of(job.folder, job.name), job.state == "cancelled"
+                    discard_log(log, job.id, print_notice, may_be_running=is_cancelled)
             except undo.Refused as refusal:
                 print_notice(f"the undo log of {job.id[:SHORT_ID]} stays: {refusal}")
         size = format_size(job.stored_bytes)

@@ -13,6 +13,7 @@ import functools
 import logging
 import os
 import resource
+import signal
 import socket
 import sys
 from importlib import import_module
@@ -69,6 +70,8 @@ def serve(
         return
     if expects_job:
         templates.start_spare(origin.for_workers_start())
+    else:
+        _keep_ignored_signals_to_ourselves()
     from tessel.launch.local import make_local_folder
     from tessel.node.main import run_node
 
@@ -90,6 +93,14 @@ def serve(
         if only_stores
         else processes.claim_gpus(cluster, share_of_gpus(plan.name, sharers)),
     )
+
+
+def _keep_ignored_signals_to_ourselves() -> None:
+    """Under `nohup`, say. Tasks' programs would inherit SIG_IGN, and do not inherit a handler."""
+    needed = {signal.SIGPIPE, signal.SIGXFSZ, signal.SIGTTIN, signal.SIGTTOU}
+    for number in signal.valid_signals() - needed:
+        if signal.getsignal(number) == signal.SIG_IGN:
+            signal.signal(number, lambda *_: None)
 
 
 def _check_not_planted(cluster: Cluster, folder: Path) -> None:

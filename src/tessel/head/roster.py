@@ -132,6 +132,12 @@ class Roster:
     def live_count(self) -> int:
         return len(self._live)
 
+    @property
+    def is_whole(self) -> bool:
+        """Whether every node that is known of is up, or has been drained."""
+        away = (view.presence.member for view in self._departed.values())
+        return not self._unheard and all(member.draining for member in away)
+
     async def has_gathered(self) -> bool:
         """Wait a moment for the nodes to have said what they hold, since this head started.
 
@@ -156,6 +162,9 @@ class Roster:
 
     def announce_end(self, ended: set[str]) -> None:
         """Tell the nodes that hold data of these jobs that it can go."""
+        for view in self._departed.values():  # It names them again when it is back.
+            for job in ended.intersection(view.status.jobs):
+                del view.status.jobs[job]
         for node in self._live.values():
             if held := ended.intersection(node.status.jobs):
                 node.connection.send(wire.JobsEnded(sorted(held)))

@@ -236,14 +236,15 @@ class Head:
         return wire.Overview(self._name, *place, problem, jobs, nodes, self._strays, *sight)
 
     async def _sweep(self) -> None:
-        stored = self._roster.stored_jobs()  # First, so that no new job can look like a stray.
+        stored = self._roster.stored_jobs()
+        heard_of = self._roster.jobs_heard_of()  # First, so that no new job can look like a stray.
         jobs = await (await self._records()).unfinished()
         await self._read_admissions()
         self._roster.retire(await self._jobs.retired())
         await self._tell_fenced({(job.id, job.epoch) for job in jobs if not job.cancelled})
         self._roster.announce_cancelled({job.id: job.epoch for job in jobs if job.cancelled})
         await self._drop_surplus(jobs)
-        unlisted = stored - {job.id for job in jobs}
+        unlisted = heard_of - {job.id for job in jobs}
         ended = {job_id for job_id in unlisted if await self._jobs.has_ended(job_id)}
         self._roster.announce_end(ended)
         self._strays = sorted(unlisted - ended)
@@ -262,7 +263,14 @@ class Head:
             return
         nodes = [view.status for view in self._roster.views() if view.alive]
         are_records_full = self._keeper is not None and self._keeper.is_nearly_full
-        for job in surplus(jobs, nodes, are_records_full=are_records_full):
+        is_idle = all(view.status is None for view in self._masters.views(jobs))
+        for job in surplus(
+            jobs,
+            nodes,
+            are_records_full=are_records_full,
+            is_idle=is_idle,
+            is_whole=self._roster.is_whole,
+        ):
             with contextlib.suppress(wire.Fenced):  # A run has just taken it up.
                 await self._jobs.cancel(job.id, job.epoch, discard=True)
                 self._dropped.add(job.id)

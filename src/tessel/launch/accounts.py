@@ -130,6 +130,8 @@ def _other_ids(account: Account) -> tuple[int, int] | None:
         return None
     if os.geteuid():
         raise ClusterError("it does not run as root; see `tessel admit --help`")
+    if account.user == str(account.ids[0]):  # It was admitted by number, whatever its name.
+        return account.ids
     named, numbered = find_entry(account.user), find_entry(account.ids[0])
     for entry in filter(None, (named, numbered)):
         if (entry.pw_name, entry.pw_uid) != (account.user, account.ids[0]):
@@ -141,9 +143,10 @@ def _other_ids(account: Account) -> tuple[int, int] | None:
 
 
 def _becoming(account: Account, uid: int) -> dict[str, Any]:
-    user, entry, groups = account.user, find_entry(uid), groups_of(account)
+    entry, groups = find_entry(uid), groups_of(account)
     assert groups is not None
     environment = {name: text for name, text in os.environ.items() if _HANDED_DOWN.fullmatch(name)}
+    user = entry.pw_name if entry else account.user
     environment |= {"USER": user, "LOGNAME": user, "HOME": entry.pw_dir if entry else "/"}
     environment["PYTHONNOUSERSITE"] = "1"  # Or one that was revoked could still run code.
     # A process keeps its session's keyring, with the owner's tickets, whatever its account.

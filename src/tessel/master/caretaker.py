@@ -9,6 +9,7 @@ An admitted account can put anything in its ledger, so that is never read as roo
 import asyncio
 import contextlib
 import math
+import os
 import sys
 import time
 from collections.abc import Iterable, Mapping
@@ -17,6 +18,7 @@ from pathlib import Path
 
 from tessel.core.copies import Copies
 from tessel.core.extents import Extents
+from tessel.core.history import History
 from tessel.core.hosts import Host
 from tessel.core.ledger import read_batches
 from tessel.core.resume import load_packs
@@ -51,7 +53,9 @@ class Caretaker:
         self.outbox = Outbox()
         self._copies = Copies(extents, self.outbox)
         self._members: set[str] = set()
-        for batch in read_batches(entries):
+        self._history = History()
+        self.witness = ""  #: A node that has seen records which the heads have lost.
+        for batch in read_batches(self._history.replay(entries)):
             load_packs(batch, extents, self._copies, now)
         # What a job leaves behind lives long, so it leaves most of the room to others.
         spare = sum(max(0, one) for one in room.values()) // _ROOM_PARTS if room else math.inf
@@ -72,6 +76,8 @@ class Caretaker:
         self._members = {member.name for member in members}
 
     def on_attached(self, host: Host, message: Attached) -> None:
+        if message.position not in self._history:  # Its later packs would pass for garbage.
+            self.witness = host.member.name
         self._copies.join(host, message.packs)
         self._copies.pass_on(message.position)
         if host.member.name in self._room:
@@ -88,6 +94,8 @@ class Caretaker:
 
     def tick(self) -> bool:
         """Return whether there is more to do."""
+        if self.witness:
+            return False
         copies = self._copies
         connected = bool(self._members) and self._members <= copies.hosts.keys()
         if not connected and self.now - self._began < _SURVEY_SECONDS:
@@ -124,6 +132,13 @@ async def repair(cluster: Cluster, job: str, *, gives_way: bool = False) -> bool
         while working:
             caretaker.now = time.monotonic()
             working = caretaker.tick()
+            if caretaker.witness:
+                dialer.hang_up()
+                raise ClusterError(
+                    f"the heads have lost records of the job {job[:8]} that {caretaker.witness} has"
+                    " seen, so its data cannot move; put their latest records back, or run"
+                    f" `tessel discard {job[:8]}`"
+                )
             if gives_way and not working:
                 caretaker.give_way()
             for host, message in caretaker.outbox.take().to_nodes:
@@ -145,7 +160,11 @@ async def _repair_as(cluster: Cluster, admission: Admission, job: str, *words: s
 
 
 async def main(cluster: Cluster, job: str) -> None:
-    await repair(cluster, job, gives_way=True)
+    try:
+        await repair(cluster, job, gives_way=True)
+    except ClusterError as error:
+        print(error, file=sys.stderr, flush=True)
+        os._exit(1)
 
 
 if __name__ == "__main__":

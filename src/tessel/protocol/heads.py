@@ -50,6 +50,7 @@ class JobRecord(Record):
     departures: int = 0  #: The records' count of them, then. See `Outdated`.
     #: The first epoch since the job last finished and was kept. Its files count from there.
     since: int = 1
+    discarded: str = ""  #: The id of the job that last had its name, if that was discarded.
 
 
 class Volume(Record):

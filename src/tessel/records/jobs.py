@@ -45,6 +45,7 @@ FORMAT = 2
 _OLDER_FORMAT = b"1"  # It differs only in having no volumes.
 _PAGE_KEYS, _LEDGERS_AT_ONCE = 64, 4
 _VOLUME_MARK = "+"
+_DISCARDED = "the job was discarded"
 _FINISHED = "the job has finished"
 _FINISHED_LATER = "a later run took the job over and finished it"
 
@@ -54,6 +55,7 @@ class _Claim(Record):
     epoch: int
     token: bytes
     since: int = 1
+    discarded: str = ""
 
 
 class _Tombstone(Record):
@@ -151,7 +153,9 @@ class Jobs:
                 length = await self._length(claim.job_id)
                 [departures] = await self._store.get("departures")
                 count = int(departures or 0)
-                return JobRecord(claim.job_id, claim.epoch, length, count, claim.since)
+                return JobRecord(
+                    claim.job_id, claim.epoch, length, count, claim.since, claim.discarded
+                )
             if found != request.seen:
                 return None
             await self._claim(request, claim)
@@ -284,7 +288,7 @@ class Jobs:
             if job is not None and job.epoch != epoch:
                 raise await self._fenced(job_id, epoch)
             if discard and tombstone is None:
-                put = {ended: encode(_Tombstone(epoch, "the job was discarded"))}
+                put = {ended: encode(_Tombstone(epoch, _DISCARDED))}
                 delete = _everything_of(job_id)
             elif job is not None and not job.kept:
                 put = {key: encode(msgspec.structs.replace(job, cancelled=True))}
@@ -337,15 +341,22 @@ class Jobs:
                 since = epoch if old and old.kept else previous.since
                 if old and not old.kept:
                     first_opened = old.opened if old.epoch == since else old.began
+        discarded = previous.discarded if previous and epoch > 1 else ""
+        if previous and await self._was_discarded(previous.job_id):
+            discarded = previous.job_id
         if epoch == 1:
             put[f"length/{job_id}"] = _number(0)
-        put[name_key] = encode(_Claim(job_id, epoch, request.token, since))
+        put[name_key] = encode(_Claim(job_id, epoch, request.token, since, discarded))
         began = job_id, request.name, request.user, epoch, time.time()
         job = Job(*began, folder=request.folder, title=request.title, runner=request.runner)
         job = msgspec.structs.replace(job, account=request.account, began=first_opened)
         put[f"job/{job_id}"] = encode(job)
         put[f"owner/{job_id}"] = _number(epoch)
         await self._store.commit(expect, put, delete)
+
+    async def _was_discarded(self, job_id: str) -> bool:
+        [tombstone] = await self._store.get(f"ended/{job_id}")
+        return tombstone is not None and decode(tombstone, type=_Tombstone).reason == _DISCARDED
 
     async def _length(self, job_id: str) -> int:
         [length] = await self._store.get(f"length/{job_id}")

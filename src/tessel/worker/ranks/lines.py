@@ -14,12 +14,12 @@ from tessel.system.memory_files import private_memory_file
 
 T = TypeVar("T")
 _LENGTH_BYTES, _CHUNK_BYTES = 8, 2**14
-#: A line that is cut for a minute counts as lost.
+#: A line that is cut for 15 s counts as lost.
 _TCP_OPTIONS = {
     socket.TCP_NODELAY: 1,
-    socket.TCP_KEEPIDLE: 30,
-    socket.TCP_KEEPINTVL: 5,
-    socket.TCP_KEEPCNT: 6,
+    socket.TCP_KEEPIDLE: 5,
+    socket.TCP_KEEPINTVL: 2,
+    socket.TCP_USER_TIMEOUT: 15_000,
 }
 
 
