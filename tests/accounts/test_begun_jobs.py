@@ -18,8 +18,8 @@ DRAWS = """
 """
 
 
-def stop_once(person):
-    with person.start_script(DRAWS) as run:
+def stop_once(person, source=DRAWS):
+    with person.start_script(source) as run:
         assert run.wait() == 3, str(run)
         (person.home / "go").touch()
         return run.stdout
@@ -68,3 +68,21 @@ def test_local_copies_that_go_with_its_branches_are_made_again(end, folder, root
         wait_until(lambda: lasting_copies() == 12, "another pass")
         root.admit(ann)
         assert ann.run_script(DRAWS) == printed
+
+
+def test_one_that_the_owner_has_discarded_is_not_undone(root, ann):
+    source = """
+        import os, tessel
+
+        with open("state", "a") as file:
+            file.write(tessel.sync(tessel.task(str)("x")))
+        raise SystemExit(0 if os.path.exists("../go") else 3)
+    """
+    with root.running("--nodes=2", "--slots=1"):
+        root.admit(ann)
+        stop_once(ann, source)
+        root.tessel("cancel", "--any-user", "study.py")
+        wait_until(lambda: root.jobs()[0]["state"] == "cancelled", "the job to stop")
+        root.tessel("discard", "--any-user", "study.py")
+        ann.run_script(source)
+        assert (ann.work / "state").read_text() == "xx"

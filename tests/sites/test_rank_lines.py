@@ -33,6 +33,8 @@ def test_it_carries_nothing_in_clear_and_both_ways_at_once():
             pool.submit(line.send, secret)
         assert list(pool.map(Line.receive, lines)) == [(secret,)] * 2
         for line in lines:
+            assert line._sock.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+            assert line._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
             line.close()
         assert not any(b"made-up-token" in tap.result() for tap in taps)
 
