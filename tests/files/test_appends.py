@@ -91,7 +91,7 @@ def test_a_note_that_the_user_has_added_stays(study):
     study.fail(script(study, 1))
     (study.work / "rows").write_text("0\nmine\n")
     study.run(script(study, 1))
-    assert study.files()["rows"] == "mine\n0\n"
+    assert study.files()["rows"] == "0\nmine\n"
 
 
 def test_rows_are_there_once_though_other_jobs_add_between_the_runs(study):
@@ -99,7 +99,7 @@ def test_rows_are_there_once_though_other_jobs_add_between_the_runs(study):
         study.fail(script(study, count))
         study.run('print("other", file=open("rows", "a"))', "--job", study.work.parent.name)
     study.run(script(study, 3))
-    assert study.files()["rows"] == "other\nother\n0\n1\n4\n"
+    assert study.files()["rows"] == "0\n1\n4\nother\nother\n"
 
 
 def test_rows_of_another_job_stay(study):

@@ -459,3 +459,29 @@ def test_keep_takes_no_output_that_a_power_cut_has_emptied(disk, project, way, f
         assert "out may be incomplete" in project.refusal("--keep")
     project.run(*flags)
     assert project.read("out") == "whole"
+
+
+def test_nobody_is_told_to_delete_others_rows_for_room(project):
+    (project / "old").write_bytes(b"x" * 4 * MEGABYTE)
+    project.write(f"""
+        open("rows", "a").write("job\\n"); stop()
+        os.remove("old"); Path("new").write_bytes(bytes({48 * MEGABYTE}))
+    """)
+    project.stop()
+    project.write(rows="job\ntheirs\n")
+    text = project.run(status=1).stderr
+    assert "the disk is full" in text and "may delete" not in text
+
+
+def test_another_disk_that_is_full_is_the_scripts_own_error(disk, tmp_path):
+    (other := tmp_path / "other").mkdir()
+    small = Disk(other)
+    assert small.mount()
+    try:
+        (project := Project(disk.top)).write(
+            f"os.remove('old'); Path('{small.top}/new').write_bytes(bytes({48 * MEGABYTE}))",
+            old="x" * 4 * MEGABYTE,
+        )
+        assert "OSError" in project.run(status=1).stderr
+    finally:
+        small.unmount()

@@ -140,3 +140,29 @@ def test_a_file_that_is_still_set_aside_does_not_go_with_the_store(project):
     project.write("run.set_aside(os.path.abspath('a'))", a="old")
     assert "is now in" in project.run().stderr
     assert project.saved() == [("a", "old")]
+
+
+@pytest.mark.parametrize("between", ["", 'open("notes", "a").write(" ahead")'])
+def test_what_the_script_overwrote_in_a_file_that_is_spared_is_saved(project, between):
+    project.write(f"""
+        from tessel.undo import paused
+        Path("notes").write_text("before")
+        run.mark(2)
+        open("notes", "a").write(" ahead")
+        with paused():
+            open("notes", "a").write(" theirs")
+        {between}
+        Path("notes").write_text("ahead")
+        run.undo_to(2)
+    """)
+    project.stop()
+    assert project.saved() == [("notes", "before"), ("notes", "before ahead theirs")]
+
+
+def test_going_back_is_no_removal_of_an_earlier_runs_file(project):
+    project.write('Path("result").write_text("first")')
+    project.stop()
+    project.write('run.mark(2); Path("result").touch(); run.undo_to(2)')
+    project.stop()
+    project.run("--discard")
+    assert project.saved() == [("result", "first")]

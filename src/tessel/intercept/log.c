@@ -304,12 +304,18 @@ static __attribute__((noinline)) void place_marker(const char *path) {
     RAW(unlinkat, AT_FDCWD, own, 0);
 }
 
+static void begin_step(void) { shared->steps = (shared->steps + 1) % (1 << 23); }
+
 /* The record's address never changes. If it could not be written, that is of a stand-in. */
 Record *add_record(Log log, char kind, const char *path, Facts facts) {
     static Record unwritten;
     if (log == LOG && (kind == OLD_SIZE || kind == OLD_FILE || kind == OLD_FOLDER || kind == ROWS ||
                        (kind == MOVED && !strstr(facts.other, STORE_NAME))))
         place_marker(path);
+    if (log == LOG && (kind == THEIR_CHANGE || kind == THEIR_ROWS) && stamp_of(STEPS)) {
+        begin_step(); /* So a stranger's bytes get a before-image of their own. */
+        add_record(STEPS, kind, path, facts);
+    }
     size_t path_bytes = strlen(path), other_bytes = facts.other ? strlen(facts.other) : 0;
     uint32_t size = (sizeof(Record) + path_bytes + other_bytes + 1 + sizeof size + 7) & ~7;
     long error = head->gave_up ? -head->gave_up : reach(log, HEAD_BYTES);
@@ -407,7 +413,7 @@ void tessel_log_expect_update(const char *path) {
 long tessel_log_next_step(void) {
     if (!take_log_lock())
         return 0;
-    shared->steps = (shared->steps + 1) % (1 << 23);
+    begin_step();
     long length = reach(STEPS, HEAD_BYTES) ? 0 : ((Head *)newest[STEPS].start)->length;
     give_log_lock();
     return length;

@@ -18,6 +18,9 @@ from tessel.undo.records import Kind, Log, Record
 
 FORMAT = 1
 EXEMPT = "exempt"  #: A run's list of the paths that it does not track.
+WENT_BACK = (
+    "went-back"  #: Of the marks that it went back to, by removals that are not the script's.
+)
 NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP
 
 

@@ -19,7 +19,7 @@ from os import lstat
 from tessel.undo import applying, asides, files, looks, plans, rows, stores
 from tessel.undo.choices import Notify, named
 from tessel.undo.footprints import Footprint, undone_paths
-from tessel.undo.jobs import Index, LoggedRun, State
+from tessel.undo.jobs import WENT_BACK, Index, LoggedRun, State
 from tessel.undo.metadata import open_up
 from tessel.undo.plans import Plan, Rewrite
 from tessel.undo.records import DESTRUCTIVE, Head, Kind
@@ -71,6 +71,8 @@ def settle(
         settlings[-1].settle_bytes()  # They are made whole from files that may be replaced below.
         if plan.kept:
             _save_originals(run, saver, plan.kept)
+    for each in reversed(settlings):
+        each.add_late_rows()
     for each in settlings:
         each.settle()
     files.sync(each for path in returned for each in files.upwards(path))
@@ -165,6 +167,7 @@ class _Settling:
         self._plan, self._saver, self._returned, self._is_edited = plan, saver, returned, is_edited
         self._directory, self._foreign = run.index.directory, set(plan.foreign)
         self._runs = later = standing_after(run)
+        self._has_gone_back = any(each.noted(WENT_BACK) for each in later)
         self._later = Footprint(later, plan)
         self._met = self._find_met(run) if is_edited else set()  # Before any of them returns.
         self._restored = {move.then for move in plan.moves if move.then}
@@ -177,10 +180,14 @@ class _Settling:
             if files.exists(rewrite.later + _RETURNING):
                 self._returned.append(rewrite.then)
 
-    def settle(self) -> None:
+    def add_late_rows(self) -> None:
         for move in self._plan.leftovers():
             if files.exists(move.slot):
                 self._add_late_rows(move.slot, move.now)
+
+    def settle(self) -> None:
+        for move in self._plan.leftovers():
+            if files.exists(move.slot):
                 self._settle(move.slot, move.now)
         for rewrite in self._plan.rewrites:
             if files.exists(later := rewrite.later + _RETURNING):
@@ -195,7 +202,7 @@ class _Settling:
             return self._settle_folder(item, path)
         if asides.is_placeholder(item) or files.starts_with(path, item):
             return
-        is_own = path not in self._foreign and not self._plan.kept
+        is_own = path not in self._foreign and not (self._plan.kept or self._has_gone_back)
         if is_own and path in self._later.removed and not files.exists(path):
             return  # A later run has made it again, and has then removed it.
         if self._returns(item, path):

@@ -8,6 +8,7 @@ See `stop_for_room` in `intercept/log.c`. A run that nothing could resume drops 
 import errno
 import os
 import stat
+import tempfile
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -36,7 +37,8 @@ def prepare(run: LoggedRun) -> None:
         " contents. Nothing is lost. Free some room, and give the same command again. Paths that"
         " the script gives to tessel.untracked take none, and are not undone."
     )
-    earlier = (each for each in run.index.logged() if each.entry.state == State.UNDONE)
+    undone = (each for each in run.index.logged() if each.entry.state == State.UNDONE)
+    earlier = (each for each in undone if not plans.load(each).foreign)  # Or others' work is there.
     if left := [folder for each in earlier for folder in _folders(each, applying.FOLDER)]:
         text += f" Stopped runs' outputs wait in {named(left)}. You may delete those."
     if run.index.is_resumable:
@@ -130,7 +132,19 @@ def _folders(run: LoggedRun, name: str) -> list[str]:
 def _is_burden(run: LoggedRun) -> bool:
     names = "items", asides.FOLDER, applying.FOLDER
     held = (folder for each in run.index.logged() for n in names for folder in _folders(each, n))
-    return sum(_bytes_in(folder) / max(_reserve(folder), 1) for folder in held) >= 1
+    return (
+        sum(_bytes_in(folder) / max(_reserve(folder), 1) for folder in filter(_is_full, held)) >= 1
+    )
+
+
+def _is_full(folder: str) -> bool:
+    """Only a trial shows a quota."""
+    try:
+        with tempfile.TemporaryFile(dir=os.path.dirname(folder)) as trial:
+            os.posix_fallocate(trial.fileno(), 0, _SPARE_BYTES)
+    except OSError:
+        return True
+    return _free_bytes(folder) < _reserve(folder)
 
 
 def _reserve(folder: str) -> int:

@@ -26,7 +26,8 @@ from tessel.undo import (
     survivors,
 )
 from tessel.undo.choices import Notify, named
-from tessel.undo.jobs import LoggedRun
+from tessel.undo.jobs import WENT_BACK, LoggedRun
+from tessel.undo.metadata import open_up
 from tessel.undo.records import FAILED, Head, Kind, Log, Record, changed_paths
 from tessel.undo.rewinding import Rewound
 from tessel.undo.saving import Saver
@@ -81,6 +82,8 @@ class Steps:
         with observer.paused():
             theirs = self._strangers(model, whole, appends)
         if theirs:
+            with observer.paused():
+                self._save_overwritten(going, theirs)
             model = Rewound(going, {*spare, *theirs}, kept_before=parts.kept_before)
             self._notify(f"someone else has made, changed or opened {named(theirs)}, which stays")
         if self._run.log[Head.STEPS_LOST] >= mark or self._run.log[Head.GAVE_UP] or model.lost:
@@ -90,6 +93,7 @@ class Steps:
         own = {n.now: appends.own(n) for n in model.nodes if n.size and rows.is_appended(n)}
         name = f"{asides.FOLDER}/back-{next(self._numbers)}"
         with observer.paused():
+            self._run.note(WENT_BACK, mark)
             plan = plans.make(self._run, model, own, name)
             applying.prepare(plan)
         for phase in applying.Steps(plan, saver := Saver(self._run.index.id)).forwards():
@@ -107,6 +111,24 @@ class Steps:
                 with open(path, "ab") as file:
                     file.write(text)
         return set(filter(files.exists, changed_paths(model.passed_over)))
+
+    def _save_overwritten(self, going: list[Record], paths: set[str]) -> None:
+        """Save what these held at the mark, and after each stranger's change, if that is gone."""
+        starts = [at for at, each in enumerate(going) if each.kind == Kind.FOREIGN]
+        starts += {e.inode: at for at, e in enumerate(going) if e.kind == Kind.THEIRS}.values()
+        saver = Saver(self._run.index.id)
+        for node in (node for at in sorted({0, *starts}) for node in Rewound(going[at:]).nodes):
+            is_gone = node.blocks or stores.is_inside(node.now)
+            if not (is_gone and node.is_file and files.is_within(node.then, paths)):
+                continue
+            root = stores.root_of(self._run.store_near(node.then))
+            open_up(copy := saver.save_copy(node.now, node.then, root))
+            with open(copy, "r+b", buffering=0) as file:
+                for image, start, stop in (each for each in node.blocks if files.exists(each[0])):
+                    files.copy_range(image, file.fileno(), start, stop, start)
+                if node.size:
+                    file.truncate(node.size.a)
+        saver.report(self._notify)
 
     def _strangers(self, model: Rewound, whole: list[Record], appends: rows.Appends) -> set[str]:
         """Return the paths at which going back would take away someone else's work."""
