@@ -16,6 +16,9 @@ The guesses by a file's name are deleted, with the watch on random tokens. So a 
 successor, unless the run lists or declares the folder. Two runs under Python leave the same. Saving whatever has a new neighbour would
 mend that, but is the second option for most ensembles.
 
+An edited run that makes a file beside a stopped run's, and then lists their folder, now asks. It may be an analysis, or have made
+the same part under another name, and only the names told those apart.
+
 ## Wrong guesses
 
 - **That an unedited resume may ask whenever it misses undone work.** Each run misses its own checkpoint, and a fast resume writes none.
