@@ -246,7 +246,7 @@ class Checker:
         counts = Counter(self._places.values())
         shared = {version for version, number in self._places.items() if counts[number] > 1}
         wanted = [names[version] for version in self._run.synced if version > 0]
-        wanted += filter(self._places.__contains__, inputs)  # Reports.
+        wanted += filter(self._stored.__contains__, inputs)  # Reports.
         wanted += (version for call in inputs.keys() - self._done for version in inputs[call])
         todo = makers(wanted) + [c for version in self._unchecked for c in self._readers[version]]
         found, todo = set(), [*todo, *self._needed]

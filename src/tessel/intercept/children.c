@@ -18,13 +18,19 @@ bool is_outside_signal(int number) {
            number == SIGQUIT || number == SIGUSR1 || number == SIGUSR2;
 }
 
+/* A limit on CPU time sends only SIGKILL, and a terminal three others. */
+static void note_lost(int signal) {
+    bool is_by_process = signal == SIGTERM || signal == SIGUSR1 || signal == SIGUSR2;
+    add_state(LOST_PROGRAM | (is_by_process ? LOST_TO_PROCESS : 0));
+}
+
 /* `child` is 0 if it is not known. */
 static void note_end(pid_t child, int signal) {
     int error = errno;
     check_disk();
     after_programs_end();
     if (is_viewing() && !was_sent(child, signal) && is_outside_signal(signal))
-        add_state(LOST_PROGRAM);
+        note_lost(signal);
     errno = error;
 }
 
@@ -108,7 +114,7 @@ __attribute__((constructor)) static void note_unseen_senders(void) {
     struct rlimit limit;
     bool is_limited = !getrlimit(RLIMIT_CPU, &limit) && limit.rlim_max != RLIM_INFINITY;
     if ((is_limited || isatty(0) || isatty(1)) && is_viewing())
-        add_state(MAY_SIGNAL);
+        add_state(KERNEL_MAY_SIGNAL);
     errno = error;
 }
 

@@ -33,7 +33,7 @@ static bool is_tasks_own(int number, const siginfo_t *info) {
 static void on_signal(int number, siginfo_t *info, void *context) {
     int error = errno;
     if (!is_tasks_own(number, info))
-        add_state(LOST_PROGRAM);
+        add_state(LOST_PROGRAM | LOST_TO_PROCESS);
     errno = error;
     if (screened[number].sa_flags & SA_SIGINFO)
         screened[number].sa_sigaction(number, info, context);
@@ -85,7 +85,7 @@ int sigtimedwait(const sigset_t *set, siginfo_t *info, const struct timespec *ti
     siginfo_t own;
     int number = NEXT(sigtimedwait)(set, info = info ?: &own, timeout), error = errno;
     if (is_outside_signal(number) && is_viewing() && !is_tasks_own(number, info))
-        add_state(LOST_PROGRAM);
+        add_state(LOST_PROGRAM | LOST_TO_PROCESS);
     errno = error;
     return number;
 }

@@ -40,7 +40,9 @@ from tessel.worker.files.table import (
     HAS_REMOVED,
     HAS_UNTRACED,
     LOCKED,
+    KERNEL_MAY_SIGNAL,
     LOST_PROGRAM,
+    LOST_TO_PROCESS,
     MAY_SIGNAL,
     MODE_SET,
     NOTED,
@@ -189,7 +191,8 @@ class Sandbox:
             with self._table:
                 self.undeclared.add_reads(untraced.unseen_reads(self._table, self.view.root))
         self.lost_program = state & (LOST_PROGRAM | SENT_SIGNAL) == LOST_PROGRAM
-        self.is_void |= self.lost_program and not state & (MAY_SIGNAL | HAS_UNTRACED)
+        unseen = MAY_SIGNAL | HAS_UNTRACED | (0 if state & LOST_TO_PROCESS else KERNEL_MAY_SIGNAL)
+        self.is_void |= self.lost_program and not state & unseen
         self.must_stop = bool(state & (TOOK_TURN | OUT_OF_TURN)) or self.lost_program
         try:
             with self._table:
