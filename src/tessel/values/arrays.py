@@ -125,7 +125,8 @@ def bases(objects: Iterable[Any]) -> list[np.ndarray]:
 def unlock(array: np.ndarray) -> bool:
     """Make it writeable, as a task may have. If NumPy forbids that, no task has written it."""
     with contextlib.suppress(ValueError):
-        array.flags.writeable = True
+        if not array.flags.writeable:
+            array.flags.writeable = True
     return array.flags.writeable
 
 

@@ -256,9 +256,8 @@ def overwrite(target: np.ndarray, source: np.ndarray) -> np.ndarray:
         )
     if target.shape != source.shape:
         np.ndarray.resize(target, source.shape)
-    if target.flags.writeable or (
-        not arrays.have_same_items(target, source) and arrays.unlock(target)
-    ):
+    is_open = target.flags.writeable or source.flags.writeable
+    if (is_open or not arrays.have_same_items(target, source)) and arrays.unlock(target):
         np.copyto(np.ndarray.view(target, np.ndarray), source)
         if not source.flags.writeable:
             target.flags.writeable = False

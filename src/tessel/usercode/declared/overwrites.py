@@ -107,6 +107,8 @@ class Proof:
         self._assigned: set[str] = set()
         self.methods: set[str] = set()
         self.needs_classes = False  #: Whether it has asked what another parameter is.
+        #: Whether a variable may hold an item or a selection, which no later write reaches.
+        self.may_hold_copy = False
         self._is_made = self.covers(function, key, given, is_task=True)
         self._is_made &= self.methods.isdisjoint(self._assigned)
 
@@ -180,7 +182,7 @@ class _Uses:
     def are_harmless(self, is_task: bool) -> bool:
         body = list(itertools.takewhile(lambda each: not self._fills(each), self._text.body))
         body += self._text.body[len(body) :][:1]
-        rest, count = self._text.body[len(body) :], 0
+        count = 0
         is_in_order = is_task and not any(
             isinstance(n, _DEFERRED) and n is not self._text for n in self._nodes
         )
@@ -190,12 +192,18 @@ class _Uses:
             # If nothing is written after a look, the worker finds any blank item that it saw.
             while is_in_order and uses and all(map(self._is_only_a_look, uses[-1])):
                 uses.pop()
-            # An item or a selection from before the fill may be a copy, which that has not reached.
-            later = [n for each in rest for n in self._uses_in(each) if n.id != self._parameter]
-            if not all(map(self._is_harmless, itertools.chain(*uses, later))):
+            if not all(map(self._is_harmless, itertools.chain(*uses))):
+                return False
+            if self._proof.may_hold_copy and not self._reads_no_copy():
                 return False
         shared = (n.names for n in self._nodes if isinstance(n, ast.Global | ast.Nonlocal))
         return all(map(self._aliases.isdisjoint, shared))
+
+    def _reads_no_copy(self) -> bool:
+        others = [node for node in self._uses_in(self._text) if node.id != self._parameter]
+        returns = (node for node in self._nodes if isinstance(node, ast.Return))
+        is_returned = any(node in others for each in returns for node in self._uses_in(each))
+        return not is_returned and all(map(self._is_harmless, others))
 
     def _uses_in(self, statement: ast.stmt) -> list[ast.Name]:
         return [n for n in walk(statement) if isinstance(n, ast.Name) and n.id in self._aliases]
@@ -247,13 +255,14 @@ class _Uses:
             case ast.Expr() | ast.Compare(ops=[ast.Is() | ast.IsNot()]):
                 return True
             case ast.Return():
+                self._proof.may_hold_copy |= not _is_whole(node)
                 return self._scope_of(parent) is self._text
             case ast.Subscript(whole) if whole is node:
                 return self._is_harmless(parent)
             case ast.Tuple() | ast.List():
                 return self._is_harmless(parent)
             case ast.Assign(targets):
-                return all(map(self._bind, targets))
+                return all(self._bind(each, is_whole=_is_whole(node)) for each in targets)
             case ast.For(target) | ast.comprehension(target) if parent.iter is node:
                 return self._bind(target)
             case ast.Attribute(_, name) if getattr(self._parents[parent], "func", None) is parent:
@@ -300,7 +309,8 @@ class _Uses:
                 return is_plain and self._bind(parts[position])
         return False
 
-    def _bind(self, target: ast.expr) -> bool:
+    def _bind(self, target: ast.expr, *, is_whole: bool = False) -> bool:
+        self._proof.may_hold_copy |= not is_whole
         if isinstance(target, ast.Name) and not isinstance(self._scope_of(target), ast.ClassDef):
             self._aliases.add(target.id)
             return True
@@ -353,6 +363,13 @@ class _Uses:
         if home is np and name == "random":
             return np.random
         return self._proof.look_up(vars(home), name) if type(home) is types.ModuleType else None
+
+
+def _is_whole(node: ast.AST) -> bool:
+    """Say whether an expression only passes on what it is given."""
+    if isinstance(node, ast.Call):
+        return getattr(node.func, "attr", "") not in _VIEWING
+    return isinstance(node, ast.Name)
 
 
 def _is_image_filter(function: Any) -> bool:
