@@ -11,4 +11,4 @@ lazy attribute's fields, and on the items that are searched for the job's folder
 
 **Cost.** Time in proportion to those numbers. Each fill now looks at the task's files and at its model's memory.
 
-**Test.** The last two tests in `tests/residue/test_ordinary.py`.
+**Test.** `test_nothing_is_taken_on_trust` and the test after it, in `tests/residue/test_ordinary.py`.

@@ -31,7 +31,7 @@ PRINT_DIGEST = """
 from tessel.ambient import state
 from tessel.values.calls import Packer
 class Link:
-    drop = submit = lambda *_: 0
+    drop = submit = end_call = lambda *_: 0
     def define(self, kind): print(kind.digest)
 Packer(Link(), lambda value: None, lambda *_: None, state.current).task(run).submit(0, (1,))
 """
