@@ -5,7 +5,7 @@ import pytest
 from tessel.core.fingerprints import Fingerprints
 from tessel.core.lineage import Lineage
 from tessel.core.resume import Resume
-from tests.simulator.world import simulate
+from tests.simulator.world import draw_complaint, simulate
 
 FAULTS = "edit_script", "kill_master"
 
@@ -66,12 +66,4 @@ def accept_a_different_result(patch):
 )
 def test_a_planted_bug_is_caught(plant, complaint, monkeypatch):
     plant(monkeypatch)
-    complaints = []
-    for seed in range(100):
-        try:
-            simulate(seed, faults=FAULTS)
-        except AssertionError as error:  # Another invariant may break first.
-            complaints.append(str(error))
-            if any(words in str(error) for words in complaint.split("|")):
-                return
-    pytest.fail(f"no seed drew the complaint, only {set(complaints)}")
+    draw_complaint(complaint, 100, FAULTS)

@@ -15,7 +15,7 @@ from tessel.protocol.nodes import Position
 from tessel.store import disk
 from tessel.store.mark import Mark
 from tests.simulator import program
-from tests.simulator.world import World, scaled_down, simulate
+from tests.simulator.world import World, draw_complaint, scaled_down, simulate
 
 
 @pytest.mark.parametrize(
@@ -105,6 +105,4 @@ def let_the_oldest_task_pass_the_limit(patch):
 )
 def test_the_lack_of_a_mend_is_caught(undo, fault, complaint, monkeypatch):
     undo(monkeypatch)
-    with pytest.raises(AssertionError, match=complaint):
-        for seed in range(300):
-            simulate(seed, faults=[fault])
+    draw_complaint(complaint, 300, [fault])

@@ -1,6 +1,5 @@
 """Every promise under simulated faults, and proof that the checks can fail."""
 
-import re
 from unittest import mock
 
 import pytest
@@ -22,7 +21,7 @@ from tessel.protocol.work import Setup
 from tessel.records.jobs import Jobs
 from tests.simulator.disks import SimulatedDisk
 from tests.simulator.nodes import NodeProcess
-from tests.simulator.world import World, simulate
+from tests.simulator.world import World, draw_complaint, simulate
 
 
 @pytest.mark.parametrize("first", range(0, 300, 10))
@@ -171,13 +170,7 @@ def ignore_machines(patch):
 def test_a_planted_bug_is_caught(plant, complaint, monkeypatch):
     plant(monkeypatch)
     faults = {no_fencing: ["zombie_master"], ignore_machines: ["kill_node"]}.get(plant, ())
-    for seed in range(300):
-        try:
-            simulate(seed, faults=faults)
-        except AssertionError as error:  # Another invariant may break first.
-            if re.search(complaint, str(error)):
-                return
-    pytest.fail("no seed drew the complaint")
+    draw_complaint(complaint, 300, faults)
 
 
 @pytest.mark.parametrize("first", range(0, 60, 10))

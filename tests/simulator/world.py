@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import re
 import tempfile
 from collections import Counter
 from functools import partial
@@ -214,3 +215,16 @@ def simulate(seed, nodes=None, faults=(), coupled=False, bundled=False, crowded=
             world.crowd()
         world.outcome = world.play()
         return world
+
+
+def draw_complaint(complaint, seeds, faults):
+    """A bug has been planted. On some seeds another invariant may break first."""
+    others = set()
+    for seed in range(seeds):
+        try:
+            simulate(seed, faults=faults)
+        except AssertionError as error:
+            if re.search(complaint, str(error)):
+                return
+            others.add(str(error))
+    raise AssertionError(f"no seed drew the complaint, only {others}")
