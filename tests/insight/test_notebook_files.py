@@ -98,3 +98,24 @@ def test_what_the_next_kernel_does_not_make_again_returns(tmp_path, cell):
             shut_down(notebook)
     assert (tmp_path / "result").read_text() == "1"
     assert (tmp_path / "figure").exists()
+
+
+def test_a_renamed_notebook_takes_its_job_along(tmp_path):
+    untitled, renamed = tmp_path / "Untitled.ipynb", tmp_path / "ocean.ipynb"
+    for file, row in (untitled, "ocean"), (untitled, "ice"), (renamed, "ocean"):
+        file.touch()
+        with kernel(tmp_path, JPY_SESSION_NAME=str(file)) as notebook:
+            notebook.run(SETUP)
+            notebook.run(f"with open({row!r}, 'a') as file: print(square(2), file=file)")
+        await_cluster_end()
+        if not renamed.exists():
+            untitled.rename(renamed)
+        assert (tmp_path / "ocean").read_text() == "4\n"
+
+
+def test_a_notebook_may_change_its_folder_before_its_first_call(tmp_path):
+    (tmp_path / "notebooks").mkdir(), (tmp_path / "runs").mkdir()
+    with kernel(tmp_path / "notebooks", **NAMED) as notebook:
+        notebook.run(SETUP)
+        notebook.run("%cd ../runs\ntask(lambda: pathlib.Path('output').touch())();")
+    assert (tmp_path / "runs/output").exists()

@@ -6,6 +6,7 @@ made to raise the same events, by `tessel.intercept.libraries`.
 """
 
 import ctypes
+import functools
 import os
 import sys
 import threading
@@ -17,7 +18,7 @@ from tessel.client.threads import is_own_thread
 from tessel.intercept import libraries, observer
 from tessel.paths import commands
 from tessel.system import reading
-from tessel.values import _audit
+from tessel.values import _audit, after_import
 
 Handler = Callable[[tuple[Any, ...]], object]
 
@@ -30,6 +31,7 @@ SPAWNS = (
     "os.forkpty",
     "os.posix_spawn",
     "_posixsubprocess.fork_exec",
+    "tessel.process",
 )
 
 #: Brings a path up to date for a task to read, and says whether it may change again unseen.
@@ -140,7 +142,19 @@ def is_serving_libraries() -> bool:
 _server = threading.Thread(target=_serve_libraries, name="tessel-libraries", daemon=True)
 
 
+def _report_processes(module: Any) -> None:
+    """No event tells of one that a fork server starts, or before Python 3.14 of a spawned one."""
+
+    @functools.wraps(start := module.BaseProcess.start)
+    def report_and_start(process: object) -> None:
+        _report("tessel.process", ())
+        start(process)
+
+    module.BaseProcess.start = report_and_start
+
+
 def _install() -> None:
+    after_import.once("multiprocessing.process", _report_processes)
     _audit.install(_report)
     _server.start()
     libraries.listen()

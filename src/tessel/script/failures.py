@@ -57,6 +57,7 @@ class Failures:
         self._stray: set[int] = set()  # So do these, which were late, and count as unseen.
         self._catchable: dict[int, int] = {}  # By thread: the first ticket that is not late.
         self._timely: dict[int, int] = {}  # Those raised at their calls, with the next ticket then.
+        self.awaited: dict[int, int] = {}  #: By ticket: the thread whose call waits for it.
         self._deaf: set[int] = set()  # Threads.
         self.may_stand = True  #: False once the run is ending.
         self._standing: set[int] = set()
@@ -199,6 +200,10 @@ class Failures:
     def earliest_unseen(self) -> Report | None:
         with self._lock:
             return next(iter(self._unseen.values()), None)
+
+    def is_anothers(self, ticket: int) -> bool:
+        """Whether another thread's call is waiting to hand this failure to its own handlers."""
+        return self.awaited.get(ticket, thread := threading.get_ident()) != thread
 
     def wait_for_first(self) -> Report | None:
         """Wait for every task so far, or only until one has an unseen failure, and return that."""

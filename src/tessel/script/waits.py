@@ -63,7 +63,7 @@ class Waiter:
         output: Output,
         lock: threading.RLock,
     ) -> None:
-        self._link, self._failures = link, failures
+        self._link, self._failures, self.awaited = link, failures, failures.awaited
         self._files, self._output, self._lock = files, output, lock
         hooks.replay_updates = self._replay_updates
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)

@@ -9,18 +9,19 @@ from tessel.values import origin
 
 
 class OldFolders:
-    def __init__(self, notes: Mapping[str, bytes]) -> None:
+    def __init__(self, notes: Mapping[str, bytes], folder: str) -> None:
+        """`folder` is the job's. A notebook may have moved there since its import of Tessel."""
         choices = {
             os.fsdecode(bytes.fromhex(key.removeprefix(FOLDER_NOTE))): choice
             for key, choice in notes.items()
             if key.startswith(FOLDER_NOTE)
         }
-        self._here = origin.directory.rstrip("/")
-        self._old = set() if choices.pop(self._here, b"") else set(choices)
+        self._here = {origin.directory.rstrip("/"), folder := folder.rstrip("/")}
+        self._old = set() if choices.pop(folder, b"") else set(choices)
 
     def refuse(self, paths: Iterable[str]) -> None:
         for path in paths if self._old else ():
-            if is_within(path, self._old) and not is_within(path, {self._here}):
+            if is_within(path, self._old) and not is_within(path, self._here):
                 raise RuntimeError(
                     f"a task used {path}, in a folder that this job has left. If a done task gave"
                     " it that path, add `--old-results redo` to run the done tasks again. If it is"

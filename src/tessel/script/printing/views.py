@@ -1,4 +1,4 @@
-"""What a handler's filters and formatter could read at one moment, if they are the user's.
+"""What a handler, its filters and formatter could read at one moment, if they are the user's.
 
 A handler gets a record in its turn, when the script may be further on. So it gets it with copies of
 them, which find the variables as they were. What they change themselves, such as a count, is in
@@ -7,13 +7,19 @@ turn already: it is read from the script's own objects, and written back to thos
 
 import contextlib
 import enum
+import functools
+import inspect
 import logging
 import os
+import pickle
 import threading
 from collections.abc import Iterator
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
+import numpy as np
+
+from tessel.usercode.gating import looks, sources
 from tessel.values import hooks
 from tessel.values.modules import is_user_class, is_user_file, is_user_module
 
@@ -26,7 +32,10 @@ _own: dict[tuple[int, Any], Any] = {}
 
 class View:
     def __init__(self, handler: logging.Handler) -> None:
-        self._handler, self._roots = handler, [handler.formatter, *handler.filters]
+        self._handler, self._methods = handler, _methods_of(handler)
+        self._parts = [handler.formatter, *handler.filters]
+        self._roots = [*self._parts, *self._methods.values()]
+        self._spared = {id(each) for one in self._methods.values() for each in _targets_of(one)}
         self._words: set[str] = set()
         self._held: dict[int, tuple[Any, Contents]] = {}
         count = -1
@@ -42,7 +51,7 @@ class View:
         return [*map(id, self._roots)], [_identities(each) for _, each in self._held.values()]
 
     def _visit(self, item: Any) -> list[Any]:
-        if id(item) in self._held:
+        if id(item) in self._held or id(item) in self._spared:
             return []
         if type(item) is MethodType or type(item) is tuple:
             return [item.__func__, item.__self__] if type(item) is MethodType else [*item]
@@ -54,12 +63,18 @@ class View:
         if (contents := self._contents(item)) is None:
             return []
         self._held[id(item)] = item, contents
+        if hasattr(item, "__dict__"):  # An array may be large, so it counts only if it is named.
+            contents = {k: v for k, v in contents.items() if k in self._words or not _is_array(v)}
         return [type(item), *contents.values()]
 
     def _contents(self, item: Any) -> Contents | None:
         cls = type(item)
+        if (id(item), _ITEMS) in _own:
+            return None
         if cls is list or cls is set:
             return {_ITEMS: tuple(item)}
+        if _is_array(item):
+            return {"pickle": pickle.dumps(item)}
         if cls is dict or item is os.environ:
             return dict(item)
         if cls is CellType:
@@ -86,14 +101,18 @@ class View:
     def in_force(self) -> Iterator[None]:
         """Have the handler use the copies. The caller holds its lock."""
         copier, names = _Copier(self._held), vars(self._handler)
-        formatter, *filters = map(copier.copy, self._roots)
+        formatter, *filters = map(copier.copy, self._parts)
+        methods = {n: f for n, f in self._methods.items() if n not in names}
+        names |= {n: MethodType(copier.copy(f), self._handler) for n, f in methods.items()}
         (filterer := logging.Filterer()).filters = filters
-        own, names["formatter"], names["filter"] = names["formatter"], formatter, filterer.filter
+        own, names["formatter"] = names["formatter"], formatter
+        names.setdefault("filter", filterer.filter)
         try:
             yield
         finally:
             names["formatter"] = own
-            names.pop("filter", None)
+            for name in "filter", *methods:
+                names.pop(name, None)
             copier.write_back()
 
 
@@ -103,8 +122,38 @@ _UNCOPIED = (
 )
 
 
+def _is_array(item: Any) -> bool:
+    return type(item) is np.ndarray and not item.dtype.hasobject
+
+
+def _methods_of(handler: logging.Handler) -> dict[str, FunctionType]:
+    names = {name for cls in type(handler).__mro__ if is_user_class(cls) for name in vars(cls)}
+    found = {name: inspect.getattr_static(type(handler), name) for name in sorted(names)}
+    return {n: f for n, f in found.items() if type(f) is FunctionType and not n.startswith("__")}
+
+
+def _targets_of(method: FunctionType) -> Iterator[object]:
+    """Yield where a handler may put records. The script's looks at those wait; see `collectors`."""
+    code = method.__code__
+    cells = dict(zip(code.co_freevars, method.__closure__ or (), strict=True))
+    for name in {*_words_of(code), *cells}:
+        value = (
+            _read(cells[name], "cell_contents") if name in cells else method.__globals__.get(name)
+        )
+        if name in _changed_by(code) or is_user_class(type(value)):
+            yield value
+
+
+@functools.cache
+def _changed_by(code: CodeType) -> set[str]:
+    function = sources.definition_of(code)
+    return looks._changed_outside(function) if function else set(_words_of(code))
+
+
 def has_users_code(handler: logging.Handler) -> bool:
-    parts = (getattr(each, "__func__", each) for each in (handler.formatter, *handler.filters))
+    parts = (
+        getattr(each, "__func__", each) for each in (handler, handler.formatter, *handler.filters)
+    )
     return any(
         is_user_file(each.__code__.co_filename)
         if type(each) is FunctionType
@@ -126,6 +175,8 @@ class _Copier:
         if id(item) in self._copies or id(item) not in self._held or (id(item), _ITEMS) in _own:
             return self._copies.get(id(item), item)
         contents, holder = self._held[id(item)][1], _holder(item)
+        if _is_array(item):
+            return self._copies.setdefault(id(item), pickle.loads(contents["pickle"]))
         made = self._copies[id(item)] = self._blank(item)
         contents = {
             key: [*map(self.copy, value)] if key is _ITEMS else self.copy(value)
@@ -170,6 +221,13 @@ class _Copier:
         originals = {
             id(made): self._held[at][0] for at, made in self._copies.items() if at in self._held
         }
+        for at, array in self._copies.items():
+            if (
+                _is_array(array)
+                and array.tobytes() != pickle.loads(self._held[at][1]["pickle"]).tobytes()
+            ):
+                _own[at, _ITEMS] = original = self._held[at][0]
+                original[...] = array
         for holder, made, before in self._made:
             now = _all_of(made)
             old, new = _identities(before), _identities(now)
@@ -195,7 +253,11 @@ def _all_of(holder: Any) -> Contents:
 
 def _identities(contents: Contents) -> Contents:
     return {
-        key: [*map(id, value)] if key is _ITEMS else value if type(value) is str else id(value)
+        key: [*map(id, value)]
+        if key is _ITEMS
+        else value
+        if type(value) in (str, bytes)
+        else id(value)
         for key, value in contents.items()
     }
 
