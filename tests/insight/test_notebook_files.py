@@ -119,3 +119,24 @@ def test_a_notebook_may_change_its_folder_before_its_first_call(tmp_path):
         notebook.run(SETUP)
         notebook.run("%cd ../runs\ntask(lambda: pathlib.Path('output').touch())();")
     assert (tmp_path / "runs/output").exists()
+
+
+def test_keep_leaves_the_last_kernels_files(tmp_path):
+    steps = ("write('a', '1')", ""), ("os.path.exists('a'); write('b', '2')", ""), ("pass", "keep")
+    for cell, choice in steps:
+        with kernel(tmp_path, **NAMED, TESSEL_RESUME=choice) as notebook:
+            notebook.run(SETUP + TASKS)
+            notebook.run(cell)
+        await_cluster_end()
+    assert (tmp_path / "b").read_text() == "2"
+
+
+def test_an_interrupted_cells_task_holds_up_no_later_cells_files(tmp_path):
+    with kernel(tmp_path) as notebook:
+        notebook.run(SETUP + TASKS)
+        request = notebook.start("held('started', 'go');")
+        wait_until((tmp_path / "started").exists, "the task to start")
+        notebook.manager.interrupt_kernel()
+        assert notebook.finish(request).error == "KeyboardInterrupt"
+        notebook.run("write('later', '1');")
+        assert (tmp_path / "later").read_text() == "1"

@@ -21,6 +21,7 @@ class Choice:
     moved_from: str | None = None  #: Where the working directory was.
     asks: bool = True  #: False when nothing is to run, so that the files need not fit together.
     is_presumed: bool = False  #: `keep` was not the user's choice. See `analyses`.
+    is_kernel: bool = False  #: A notebook's run is work of its own, whatever it has looked for.
     dry_run: str = ""  #: If this is one, the file for `dry_runs.remember`.
 
 

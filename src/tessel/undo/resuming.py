@@ -123,7 +123,7 @@ def keep(index: Index, choice: Choice, notify: Notify, version: str = "") -> Non
         run = index.logged()[-1]
     with suppress(Refused):  # For a log that is missing or stale.
         sealed(run)
-        if earlier := better_than(run):
+        if not (choice.is_kernel and _has_changes(run)) and (earlier := better_than(run)):
             withdraw(run, earlier, notify)
             run = earlier
     if choice.asks:
