@@ -1,11 +1,8 @@
-#: Wrong answers
-#: A program that the script starts can get a wrong random draw before the run is refused. Give each task its own generator.
+#: Correct scripts that are refused
+#: Tasks seed a global generator, and the script draws from it for a program. Give each task its own generator.
 #: Varies: only a sleep orders it.
 #: Shows: seeds the global generator
-"""Tasks seed NumPy, and the script draws a number and gives it to a program. That prints a wrong one before the refusal.
-
-It passes, by a refusal with nothing printed, if the script prints the number itself (`--args control`).
-"""
+"""Tasks seed NumPy, and the script draws a number and gives it to a program. It is refused before that starts."""
 
 import subprocess
 import sys

@@ -1,11 +1,8 @@
-#: Wrong answers
-#: A doubtful value is printed after 5 s, though the run is then refused. Distrust a refused run's last lines.
+#: Correct scripts that are refused
+#: Tasks add to an array that another returned from a dict, and the script reads the dict's. Return a copy.
 #: Varies: only a sleep orders it.
 #: Shows: `model` also holds
-"""A task adds to an array that another returned from a dict. The script prints the dict's stale sum, and is refused later.
-
-It passes, by a refusal with nothing printed, if the script's own work takes under 5 s (`--args control`).
-"""
+"""A task adds to an array that another returned from a dict. The script's print of the dict's sum is withheld, and it is refused."""
 
 import sys
 import time
