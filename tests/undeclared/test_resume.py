@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 from collections import Counter
 
 import pytest
@@ -161,8 +162,21 @@ NEVER_STORED = """
 """
 
 
-def test_a_result_that_was_never_stored_is_not_remade_from_a_changed_file(cluster, tmp_path):
-    job = Job(tmp_path, cluster.runner, {SCRIPT: NEVER_STORED})
+@pytest.mark.parametrize(
+    ("reading", "change"),
+    [
+        ('open("forcing").read()', 'Path("forcing").write_text("5")'),
+        ('os.path.exists("forcing") or 5', 'Path("forcing").unlink()'),
+        ('len(os.listdir("obs"))', 'Path("obs/b").touch()'),
+    ],
+    ids=["rewritten", "gone", "listed"],
+)
+def test_a_result_that_was_never_stored_is_not_remade_from_a_changed_file(
+    reading, change, cluster, tmp_path
+):
+    job = Job(tmp_path, cluster.runner, {SCRIPT: "\n    import os" + NEVER_STORED, "obs/a": ""})
+    job.edit(SCRIPT, 'open("forcing").read()', reading)
+    job.edit(SCRIPT, 'Path("forcing").write_text("5")', change)
     job.stop_part_way()
     job.edit(SCRIPT, "    # fields", "    fields")
     job.edit(SCRIPT, "    # print", "    print")
@@ -258,3 +272,25 @@ def test_large_files_and_temporary_folders_that_each_run_makes_revoke_nothing(cl
     job.stop_part_way()
     outcome, ran = job.finish()
     assert not ran, outcome.stderr
+
+
+LINKED = """
+    import os
+    from control import pause
+    from tessel import *
+
+    sync(task(lambda: os.system("LD_LIBRARY_PATH=own:site ./model"))())
+    pause()
+"""
+LIBRARY = "#include <stdio.h>\nint main(void) { return puts(NAME) < 0; }"
+
+
+def test_a_library_that_comes_earlier_on_the_path_runs_its_users_again(cluster, tmp_path):
+    job = Job(tmp_path, cluster.runner, {SCRIPT: LINKED, "m.c": LIBRARY})
+    build = """mkdir {0} && cc -shared -fPIC '-DNAME="{0}"' m.c -o {0}/libm0.so"""
+    first = build.format("site") + " && cc -o model -Lsite -lm0"
+    subprocess.run(first, shell=True, cwd=job.folder, check=True)
+    job.stop_part_way()
+    subprocess.run(build.format("own"), shell=True, cwd=job.folder, check=True)
+    outcome, _ = job.run()
+    assert outcome.stdout == "own\n", str(outcome)

@@ -22,13 +22,17 @@ CASES = [
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
 def test_script_matches_the_oracle(case, cluster, tmp_path):
+    check_apart(case.files, cluster, tmp_path, has_empty_folder=len(case.name) % 2)
+
+
+def check_apart(files, cluster, tmp_path, has_empty_folder):
     if subprocess.run([*UNSHARE, "true"], capture_output=True).returncode:
         pytest.skip("this user cannot make a mount namespace")
     folders = tmp_path / "oracle/work", tmp_path / "real/work"
     for folder in folders:
-        write_files(folder, case.files)
+        write_files(folder, files)
     (place := tmp_path / "elsewhere").mkdir()
-    if len(case.name) % 2:
+    if has_empty_folder:
         (place / "work").mkdir()
     runner = replace(
         cluster.runner, words=(*UNSHARE, "sh", "-c", MOVE, place, *cluster.runner.words)

@@ -169,7 +169,9 @@ IN_HOOK int status_at(int at, const char *path, struct stat *status, int flags) 
         return -1;
     note_module(&place);
     ask_status(&place, at, CALLER);
-    return tell_status(KERNEL(newfstatat, at, place.path, status, flags), status, CALLER);
+    note_search_for_module(&place, CALLER);
+    result = tell_status(KERNEL(newfstatat, at, place.path, status, flags), status, CALLER);
+    return tell_of_folder(result, at, place.path, status);
 }
 
 #define STATUS(name, at, flags, ...)                                                               \
@@ -188,11 +190,15 @@ ALIAS(__fxstatat64, __fxstatat);
 ALIAS(__xstat64, __xstat);
 ALIAS(__lxstat64, __lxstat);
 
-HOOK(int, statx, (int at, const char *path, int flags, unsigned mask, struct statx *status),
-     LOOK(at, FOLLOWING(flags)),
-     (ask_status(&place, at, CALLER),
-      tell_extended_status(AS_LOOK(at, flags, NEXT(statx)(at, place.path, flags, mask, status)),
-                           status, mask)))
+int statx(int at, const char *path, int flags, unsigned mask, struct statx *status) {
+    Place place;
+    if (LOOK(at, FOLLOWING(flags)) < 0)
+        return -1;
+    ask_status(&place, at, CALLER);
+    int result = AS_LOOK(at, flags, NEXT(statx)(at, place.path, flags, mask, status));
+    return tell_extended_of_folder(tell_extended_status(result, status, mask), at, place.path, status);
+}
+
 HOOK(int, access, (const char *path, int mode), LOOK(AT_FDCWD, FOLLOW),
      ACCESS(KERNEL(faccessat, AT_FDCWD, place.path, mode)))
 HOOK(int, faccessat, (int at, const char *path, int mode, int flags), LOOK(at, FOLLOWING(flags)),

@@ -114,27 +114,6 @@ static DIR *merge(DIR *stream, const Place *folder) {
     return stream;
 }
 
-#define PYTHON(type, name, ...) ((type(*)(__VA_ARGS__))dlsym(RTLD_DEFAULT, #name))
-
-/* Python lists its script's folder to find modules, and cares for none of the outputs there. */
-static bool is_import_system(void *caller) {
-    Dl_info its, pythons;
-    int (*ensure)() = PYTHON(int, PyGILState_Ensure);
-    if (!ensure || !dladdr(caller, &its) || !dladdr(ensure, &pythons) ||
-        its.dli_fbase != pythons.dli_fbase)
-        return false;
-    if (!PYTHON(int, Py_IsInitialized)())
-        return true;
-    int state = ensure();
-    void *globals = PYTHON(void *, PyEval_GetGlobals)();
-    void *name =
-        globals ? PYTHON(void *, PyDict_GetItemString, void *, char *)(globals, "__name__") : NULL;
-    const char *text = name ? PYTHON(const char *, PyUnicode_AsUTF8, void *)(name) : NULL;
-    bool is_it = text && strstr(text, "importlib");
-    PYTHON(void, PyGILState_Release, int)(state);
-    return is_it;
-}
-
 DIR *opendir(const char *path) {
     Place place;
     if (ANNOUNCE(LISTING, AT_FDCWD, path) < 0 || look(&place, AT_FDCWD, path, FOLLOW, 0) < 0)

@@ -4,6 +4,8 @@
  * or checked. An untracked path is neither, so a task that has taken a lock may use one only *in
  * turn*: when all earlier tasks have retired. Otherwise its attempt is void, and may change none of
  * them. But an attempt that has changed one before its lock goes on, since that cannot be undone.
+ * So does one whose lock was not known as one. The script then stops the job if two tasks may have
+ * updated one file at once: see `tessel.paths.undeclared.guards`.
  *
  * A task that keeps trying what is denied is *diverted*: it gets private copies, so that its
  * attempt ends.
@@ -49,9 +51,9 @@ static bool is_named_as_lock(const char *path) {
 }
 
 static int take_lock(const char *name) {
-    if (add_state(0) & CHANGED_UNTRACKED)
-        return 0;
     add_flags(name, LOCKED, NULL);
+    if (add_state(MAY_HAVE_LOCK) & CHANGED_UNTRACKED)
+        return 0;
     unsigned state = add_state(HAS_LOCK);
     if (!(state & HAS_UNTRACKED_OPEN))
         return 0;
@@ -62,6 +64,7 @@ static int take_lock(const char *name) {
 
 /* Before a path is made where nothing may be. Only its name can say that it is meant as a lock. */
 int check_lock_file(const Place *place) {
+    add_state(MAY_HAVE_LOCK);
     return !(place->flags & DECLARED) && is_named_as_lock(place->name) ? take_lock(place->name) : 0;
 }
 
@@ -95,6 +98,8 @@ int check_untracked_change(const Place *place, unsigned state) {
     if (!is_untracked(place))
         return 0;
     note_outing(false);
+    if (has_state(MAY_HAVE_LOCK) && was_read_in_place(place->name, false))
+        count_event(UPDATED, place->name);
     if (add_state(0) & HAS_LOCK)
         return need_turn_to_change();
     if (state & HAS_UNTRACKED_OPEN)
@@ -105,6 +110,8 @@ int check_untracked_change(const Place *place, unsigned state) {
 
 /* A file may be opened first, and then read and changed under a lock. */
 int check_untracked_open(const Place *place, int flags) {
+    if (is_untracked(place) && place->status.st_mode && !(flags & (O_WRONLY | O_TRUNC)))
+        was_read_in_place(place->name, true);
     if (!(flags & (O_ACCMODE | O_TRUNC | O_CREAT)))
         return 0;
     bool is_update = (flags & (O_ACCMODE | O_TRUNC)) == O_RDWR;

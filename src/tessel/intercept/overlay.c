@@ -44,6 +44,17 @@ static int make_parents(char *path) {
     return result < 0 && errno != EEXIST ? -1 : 0;
 }
 
+/* A name comes to one of the disk's folders, or leaves it. The private folder has the time of that. */
+static void date_parent(Place *place) {
+    char *slash = strrchr(place->name, '/');
+    *slash = 0;
+    if ((flags_of(place->name) & (FOLDER | HIDING)) == FOLDER) {
+        note_quietly(NEW_NAMES, place->name);
+        KERNEL(utimensat, AT_FDCWD, place->private, NULL, 0);
+    }
+    *slash = '/';
+}
+
 /* From now on, the place is the private one, whether or not anything is there yet. */
 static int take_over(Place *place, unsigned flags) {
     if (place->side == OUTSIDE)
@@ -61,7 +72,11 @@ static int take_over(Place *place, unsigned flags) {
     bool has_parents = place->side == PRIVATE && (place->status.st_mode || place->flags & DECLARED);
     place->side = PRIVATE;
     place->path = place->private;
-    return has_parents ? 0 : make_parents(place->private);
+    if (!has_parents && make_parents(place->private) < 0)
+        return -1;
+    if (!(place->status.st_mode || place->flags & OCCUPIED) || flags & REMOVED)
+        date_parent(place);
+    return 0;
 }
 
 static int copy_attributes(const char *to, const struct stat *status) {

@@ -221,10 +221,14 @@ void note_cut(int descriptor) {
         return call;                                                                               \
     }
 
+static int status_by_descriptor(int file, struct stat *status, const void *caller) {
+    return tell_of_folder(tell_status(KERNEL(fstat, file, status), status, caller), file, "", status);
+}
+
 ASKING_SIZE(int, fstat, (int file, struct stat *status), file,
-            tell_status(KERNEL(fstat, file, status), status, CALLER))
+            status_by_descriptor(file, status, CALLER))
 ASKING_SIZE(int, __fxstat, (int version, int file, struct stat *status), file,
-            tell_status(KERNEL(fstat, file, status), status, CALLER))
+            status_by_descriptor(file, status, CALLER))
 
 /* The position starts as 0 whatever the size, unless a runtime has gone to the end. */
 off_t lseek(int file, off_t at, int whence) {

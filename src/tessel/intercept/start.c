@@ -67,6 +67,19 @@ void start(void) {
     }
 }
 
+/* The loader has found nothing in the folders that come before a library's own. */
+static void note_misses(const char *found, const Dl_serinfo *search) {
+    char path[PATH_MAX];
+    Place place;
+    for (unsigned at = 0; at < search->dls_cnt; at++) {
+        snprintf(path, sizeof path, "%s%s", search->dls_serpath[at].dls_name, strrchr(found, '/'));
+        if (!strcmp(path, found))
+            return;
+        if (resolve(&place, AT_FDCWD, without_root(path), FOLLOW) == 0 && !place.status.st_mode)
+            note(&place, LOOKED);
+    }
+}
+
 static int note_library(struct dl_phdr_info *loaded, size_t size, void *context) {
     Place place;
     if (!strchr(loaded->dlpi_name, '/'))
@@ -74,7 +87,20 @@ static int note_library(struct dl_phdr_info *loaded, size_t size, void *context)
     look(&place, AT_FDCWD, loaded->dlpi_name, FOLLOW, LOADED);
     if (is_observed() && strcmp(loaded->dlpi_name, library))
         note_look(AT_FDCWD, loaded->dlpi_name, READS);
+    if (context && strcmp(loaded->dlpi_name, library))
+        note_misses(loaded->dlpi_name, context);
     return 0;
+}
+
+static void note_libraries(void) {
+    Dl_serinfo size, *search = NULL;
+    void *program = is_viewing() ? NEXT(dlopen)(NULL, RTLD_LAZY) : NULL;
+    if (program && dlinfo(program, RTLD_DI_SERINFOSIZE, &size) == 0 && size.dls_cnt) {
+        search = memcpy(alloca(size.dls_size + sizeof size), &size, sizeof size);
+        if (dlinfo(program, RTLD_DI_SERINFO, search) < 0)
+            search = NULL;
+    }
+    dl_iterate_phdr(note_library, search);
 }
 
 __attribute__((constructor)) static void before_main(int count, char **arguments) {
@@ -95,7 +121,7 @@ __attribute__((constructor)) static void before_main(int count, char **arguments
     if (is_observed() && own_call)
         note_look(AT_FDCWD, (char *)getauxval(AT_EXECFN), READS);
     if (is_viewing() || (is_observed() && own_call))
-        dl_iterate_phdr(note_library, NULL);
+        note_libraries();
     errno = error;
 }
 

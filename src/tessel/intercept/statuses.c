@@ -58,26 +58,74 @@ int tell_status(int result, struct stat *status, const void *caller) {
     return 0;
 }
 
-int tell_extended_status(int result, struct statx *status, unsigned mask) {
-    if (result)
-        return result;
-    struct stat plain = {.st_dev = makedev(status->stx_dev_major, status->stx_dev_minor),
+static struct stat plain_status(const struct statx *status) {
+    return (struct stat){.st_dev = makedev(status->stx_dev_major, status->stx_dev_minor),
                          .st_ino = status->stx_ino,
                          .st_mode = status->stx_mode,
                          .st_nlink = status->stx_nlink,
                          .st_mtim = {status->stx_mtime.tv_sec, status->stx_mtime.tv_nsec},
                          .st_ctim = {status->stx_ctime.tv_sec, status->stx_ctime.tv_nsec}};
+}
+
+static void extend_status(const struct stat *plain, struct statx *status) {
+    status->stx_nlink = plain->st_nlink;
+    status->stx_mode = plain->st_mode;
+    status->stx_ino = plain->st_ino;
+    status->stx_dev_major = major(plain->st_dev);
+    status->stx_dev_minor = minor(plain->st_dev);
+    status->stx_mtime = (struct statx_timestamp){plain->st_mtim.tv_sec, plain->st_mtim.tv_nsec};
+    status->stx_ctime = (struct statx_timestamp){plain->st_ctim.tv_sec, plain->st_ctim.tv_nsec};
+}
+
+int tell_extended_status(int result, struct statx *status, unsigned mask) {
+    if (result)
+        return result;
+    struct stat plain = plain_status(status);
     if (mask & (STATX_MTIME | STATX_CTIME))
         tell_status(0, &plain, NULL);
     else if (is_viewing())
         disguise(&plain);
-    status->stx_nlink = plain.st_nlink;
-    status->stx_mode = plain.st_mode;
-    status->stx_ino = plain.st_ino;
-    status->stx_dev_major = major(plain.st_dev);
-    status->stx_dev_minor = minor(plain.st_dev);
-    status->stx_mtime = (struct statx_timestamp){plain.st_mtim.tv_sec, plain.st_mtim.tv_nsec};
-    status->stx_ctime = (struct statx_timestamp){plain.st_ctim.tv_sec, plain.st_ctim.tv_nsec};
+    extend_status(&plain, status);
+    return 0;
+}
+
+/* A private folder seems to be on the device of the nearest one on the disk. */
+static void show_device(char *name, struct stat *status) {
+    struct stat above;
+    for (char *slash; !status_of(name, &above) && (slash = strrchr(name, '/')) > name;)
+        *slash = 0;
+    if (above.st_mode && above.st_dev != status->st_dev) {
+        status->st_dev = above.st_dev;
+        status->st_ino |= MOVED_INODE;
+    }
+}
+
+/* `path` is as the kernel was given it. If it is empty, `at` is the folder. */
+int tell_of_folder(int result, int at, const char *path, struct stat *status) {
+    if (result || !S_ISDIR(status->st_mode) || !is_viewing())
+        return result;
+    char private[ROOT_MAX + PATH_MAX + 1], *real = stpcpy(private, view_root());
+    struct stat own;
+    int error = errno;
+    if (path && *path)
+        *stpncpy(real, path, PATH_MAX - 1) = 0;
+    else if (descriptor_path(at, real) < 0)
+        *real = 0;
+    char *name = without_root(real);
+    if (name != real)
+        show_device(name, status);
+    else if (has_event(NEW_NAMES, name) && status_of(private, &own))
+        status->st_mtim = status->st_ctim = own.st_mtim;
+    errno = error;
+    return 0;
+}
+
+int tell_extended_of_folder(int result, int at, const char *path, struct statx *status) {
+    if (result)
+        return result;
+    struct stat plain = plain_status(status);
+    tell_of_folder(0, at, path, &plain);
+    extend_status(&plain, status);
     return 0;
 }
 

@@ -66,6 +66,7 @@ from tessel.trees.tree import (
     item_of,
     walk,
 )
+from tessel.values import origin
 from tessel.values._marshal import dumps
 from tessel.values.nodes import ATOMS
 
@@ -236,6 +237,12 @@ class Describer:
     def _new_folders(self, name: Name, mode: int) -> tuple[int, int] | None:
         """Return how many folders above an output hold nothing pending, and how many are new."""
         known, below = self._lacking, self._below
+        if mode & (READ | NO_FOLDER | BY_SCRIPT) == READ and (
+            above := self._table.above(name.real)
+        ):
+            count = sum(is_within(each, above[0]) and each not in below for each in name.parents)
+            if count:
+                return count, 0
         if not (mode & NO_FOLDER or known) or mode & BY_SCRIPT:
             return None
         folder, missing = name.real.rpartition("/")[0], []
@@ -450,10 +457,27 @@ class Describer:
 
     def name(self, spelling: str) -> Name:
         """Resolve a spelling that the script has as text."""
+        is_ahead = self._link.settled < self._link.next_ticket
         name = self._names.resolve(spelling)
+        if name.route and name.route[1] and is_ahead:
+            name = self._through_links(spelling, name)
         if (number := self._scratch.number(name.real)) is not None:
             self._cache.pop(spelling, None)  # It has to come this way every time.
             self._scratch.revive(number)
+        return name
+
+    def _through_links(self, spelling: str, name: Name) -> Name:
+        """An earlier task may yet change a link on the way, so following one is a look at it."""
+        seen: set[str] = set()
+        while new := [
+            link for link, _ in (name.route[1] if name.route else ()) if link not in seen
+        ]:
+            seen.update(new)
+            with unwatched:
+                paths = (os.path.normpath(os.path.join(origin.directory, link)) for link in new)
+                for path in filter(exists, paths):
+                    self._looks.before(How.READ, path)
+            name = self._names.resolve(spelling)
         return name
 
     def _unchanged_file(self, name: Name) -> int | None:

@@ -87,6 +87,7 @@ class Files:
         self._stopped_at = 0
         self._spent: dict[str, int] = {}  # See `spent.paths_to_remake`.
         self._fault: str | None = None
+        self._sites, self._has_left_out = sites, False
         self._stuck: set[int] = set()  # Versions that `publish_done` has said it cannot publish.
         self._checked = False
         self._listings: dict[str, bytes] = {}  # Hashes of the names in folders.
@@ -289,11 +290,13 @@ class Files:
                     self._disk.set_folder_mode(*subject)
                     continue
                 if kind == "incomplete":
-                    fault = self._publisher.incomplete(ticket, *subject)
-                else:
-                    fault = self._left_out(ticket, *subject) if kind == "listing" else None
-                if fault and not self._fault:
-                    self._fault, self._checked = fault, False
+                    if (fault := self._publisher.incomplete(ticket, *subject)) and not self._fault:
+                        self._fault, self._checked = fault, False
+                elif kind == "listing" and (fault := self._left_out(ticket, *subject)):
+                    call, self._has_left_out = self._sites.by_number[site], True
+                    fault = f"the task {call.name}, called at {call.file}:{call.line}, {fault}"
+                    self._fault, self._checked = self._fault or fault, False
+                    self._link.stop(fault)
         self._twins.progress(settled)
         if self._scratch.ended and self._lock.acquire(blocking=False):
             try:
@@ -306,7 +309,7 @@ class Files:
 
     @property
     def is_refused(self) -> bool:
-        return self._twins.is_refused
+        return self._twins.is_refused or self._has_left_out
 
     def stop_showing(self) -> None:
         self._shower.close()
@@ -552,7 +555,7 @@ class Files:
         if set(memoryview(earlier).cast("Q")) <= set(memoryview(names).cast("Q")):
             return None
         return (
-            f"a task left part of its WriteDir {folder} unwritten: an earlier task put other files "
+            f"left part of its WriteDir {folder} unwritten: an earlier task put other files "
             "there, or gave them other permissions. Declare it as ReadWriteDir to keep them, or "
             "remove the folder in the task first"
         )

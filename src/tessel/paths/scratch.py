@@ -120,9 +120,10 @@ class Scratch:
         self.on_disk: set[int] = set()
         self.ended: deque[int] = deque()
         self._first = self._count = 0
-        self._parked: dict[int, list[tuple[str, Entry]]] = {}
+        self._parked: dict[int | None, dict[str, Entry]] = {}
         self.due: deque[tuple[int, int]] = deque()  # Ticket that has to settle, folder number.
         self._named: set[int] = set()
+        table.parked = lambda path: self._parked.get(self.number(path), {})
 
     def new(self, name: str) -> Path:
         if self.root == "\0":
@@ -144,7 +145,7 @@ class Scratch:
     def revive(self, number: int) -> None:
         """The script has named this folder by its text."""
         if (parked := self._parked.pop(number, None)) is not None:
-            for path, entry in parked:
+            for path, entry in parked.items():
                 self._table.add(path, entry)
 
     def create(self, number: int) -> None:
@@ -159,9 +160,11 @@ class Scratch:
             number = self.ended.popleft()
             paths = list(table.inside(f"{self.root}{number}"))
             if paths or number in self.on_disk:
-                parked = self._parked[number] = [(path, table.remove(path)) for path in paths]
+                parked = self._parked[number] = {path: table.entries[path] for path in paths}
+                for path in paths:
+                    table.remove(path)
                 if len(parked) == 1 and number not in self.on_disk:
-                    entry = parked[0][1]
+                    entry = parked[paths[0]]
                     if entry.first == entry.ticket:
                         self._link.lend(entry.version)
                 self.due.append((self._link.next_ticket, number))
@@ -176,7 +179,7 @@ class Scratch:
         while self.due and self.due[0][0] <= settled:
             number = self.due.popleft()[1]
             if number not in self._named and (parked := self._parked.pop(number, None)) is not None:
-                for _, entry in parked:
+                for entry in parked.values():
                     self._link.drop(entry.version)
                 if number in self.on_disk:
                     on_disk.append(number)

@@ -100,6 +100,8 @@ class PathTable(Generic[T]):
 class Table(PathTable[Entry]):
     def __init__(self) -> None:
         super().__init__()
+        #: Gives the entries that are kept aside, of the scratch folder that a path is in.
+        self.parked: Callable[[str], Mapping[str, Entry]] = lambda path: {}
         self.before_adding: Callable[[str, Entry], None] = lambda path, entry: None
         self.before_removal: Callable[[str], None] = lambda path: None
 

@@ -59,7 +59,7 @@ class Reading(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Shown(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
-    """One of a file's times, as a task's Python code has read it or is to."""
+    """One of a file's times, as a task has read it or is to."""
 
     time_ns: int
     name: bytes = b""  #: If the file is undeclared.
@@ -70,6 +70,7 @@ class Shown(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     #: The path that it came with, if it has to be the very time that the script will see,
     exact_at: bytes = b""
     ranks: int = 0  #: and how many times that path's files may need.
+    is_doubtful: bool = False  #: Compiled code got it, but perhaps only as it opened the file.
 
 
 class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -112,6 +113,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     times: list[Shown] = []  #: If this only says which times the task could compare.
     denied: int | None = None  #: What the node's disk did not let the task do, as for `os.access`.
     is_split: bool = False  #: See `intercept/copies.c`.
+    guarded: list[bytes] = []  #: If this only says that it may be a lock: untracked files updated.
 
     @property
     def is_listing(self) -> bool:

@@ -11,6 +11,7 @@ import threading
 import time
 from dataclasses import dataclass
 from enum import Enum, auto
+from itertools import takewhile
 from pathlib import PosixPath
 from stat import S_ISDIR, S_ISREG, S_IWUSR
 from traceback import walk_stack
@@ -23,6 +24,7 @@ from tessel.paths.disk import Disk
 from tessel.paths.hooks import Handler, is_serving_libraries
 from tessel.paths.merge import is_folder
 from tessel.paths.names import parents
+from tessel.paths.probes import exists
 from tessel.paths.snapshots import Snapshots
 from tessel.paths.temporaries import Temporaries
 from tessel.paths.undeclared.checks import Written
@@ -178,6 +180,9 @@ class Looks:
         ):
             return False
         look.ticket = link.next_ticket
+        if link.settled < look.ticket:
+            for folder in takewhile(lambda each: not exists(each), parents(path)):
+                self._note(How.AWAIT, folder, look)
         if link.settled < look.ticket and how is not How.AWAIT:
             self._note(how, path, look, follows)
             folder = os.path.dirname(path)
@@ -269,6 +274,11 @@ class Looks:
             found += [looks[How.TEST].get(path), looks[How.LIST].get(path)]
             found.append(listing if listing and _wants(listing, name) else None)
         return next((look for look in found if look and look.ticket > ticket), None)
+
+    def passed_after(self, link: str, ticket: int) -> Look | None:
+        """The same for a new link, and a look that took it for a missing folder."""
+        look = self._looks[How.AWAIT].get(link)
+        return look if look and look.ticket > ticket else None
 
     def asked_after(self, path: str, ticket: int) -> Look | None:
         """The same for a change to nothing but its time."""

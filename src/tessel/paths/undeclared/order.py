@@ -1,6 +1,7 @@
 """Whether the times that a task read were in program order, and those that the script will see."""
 
 import math
+from bisect import bisect
 from itertools import pairwise
 
 from msgspec.structs import replace
@@ -33,8 +34,13 @@ class Order:
         for truth, shown in truths:  # The disk's change time only says when it was published.
             if truth.is_change and truth.back is None and truth.time_ns != shown:
                 return path_of(truth.name)
-        rows = sorted((self._rank(truth, ticket), shown) for truth, shown in truths)
-        if all(a[1] < b[1] or a[0] == b[0] or _may_be_copy(a, b) for a, b in pairwise(rows)):
+        rows = [(self._rank(truth, ticket), shown) for truth, shown in truths]
+        sure = sorted(row for row, each in zip(rows, times, strict=True) if not each.is_doubtful)
+        pairs = list(pairwise(sure))
+        for row in (row for row, each in zip(rows, times, strict=True) if each.is_doubtful):
+            at = bisect(sure, row)
+            pairs += pairwise([*sure[max(at - 1, 0) : at], row, *sure[at : at + 1]])
+        if all(a[1] < b[1] or a[0] == b[0] or _may_be_copy(a, b) for a, b in pairs):
             return None
         return path_of(max(each.name for each in times))
 

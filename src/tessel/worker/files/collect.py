@@ -71,13 +71,14 @@ class Collector:
         self.left: dict[str, tuple[int, int]] = {}  #: The mode and size of each of its outputs.
         self.given: set[str] = set()  #: Outputs at which it found an older file, not a stand-in.
         self.permitted: set[str] = set()  #: Those that get the permissions of a file on disk.
+        self.has_overlaid = False  #: Whether it filled a blank, in place of a pending folder.
 
     def collect(
         self, call: Call, layout: Layout, appended: set[str], *, failed: bool, is_open: bool
     ) -> list[str]:
         """Return what the task did wrong. `is_open` says that an output may yet change."""
         self._layout, self._appended, self._is_open = layout, appended, is_open
-        self.left, self.permitted = {}, set()
+        self.left, self.permitted, self.has_overlaid = {}, set(), False
         if asking := layout.asking():
             self._outputs.timed[call.ticket] = asking is Asking.SURE
         written = [use for use in layout.uses if use.mode & WRITE]
@@ -232,6 +233,7 @@ class Collector:
     ) -> str | None:
         path = self._root + use.real
         overlaid = use.blank is not None and os.fstat(use.blank).st_nlink > 0
+        self.has_overlaid |= overlaid
         if use.blank is not None:
             os.close(use.blank)
         catalog, is_appended, packed = use.catalog, use.real in self._appended, None

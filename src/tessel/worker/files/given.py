@@ -144,14 +144,10 @@ class Given:
                 return read.path
         if not self._found_before or not any(map(self._is_used_unchecked, outputs)):
             return ""
-        now = {read.name: read.sight for read in uses.reads if read.locks is None}
-        own = {write.name for write in uses.writes}
-        for read in self._found_before:
-            old, new = read.sight, now.get(read.name, read.sight)
-            if old.shape is new.shape is Shape.FILE and read.name not in own:
-                is_hashed = old.digest and new.digest
-                if old.size != new.size or (is_hashed and old.digest != new.digest):
-                    return read.path
+        now = {read.name: read for read in uses.reads if _is_plain(read)}
+        for read in filter(_is_plain, self._found_before):
+            if _differ(read, now.get(read.name, read)):
+                return read.path
         return ""
 
     def at(self, path: str) -> Sight | None:
@@ -225,6 +221,21 @@ class Given:
             del contents[path], self.sights[path]
         self._hidden = {path for path in self._hidden if not is_inside(path, ends)}
         return contents
+
+
+def _is_plain(read: Read) -> bool:
+    is_vague = read.sight.shape in (Shape.ANYTHING, Shape.UNSTEADY) or read.is_of_size
+    return not is_vague and bool(read.name or read.is_listing)
+
+
+def _differ(before: Read, now: Read) -> bool:
+    old, new = before.sight, now.sight
+    if before.or_folder and new == FOLDER:
+        return False
+    if old.digest and new.digest:
+        return old.digest != new.digest
+    is_redated = bool(old.mtime_ns and new.mtime_ns) and old.mtime_ns != new.mtime_ns
+    return (old.shape, old.size) != (new.shape, new.size) or is_redated
 
 
 def _joined(*files: Tree) -> Tree:

@@ -22,12 +22,18 @@ class NewFolders:
     def __init__(self, description: bytes, outputs: list[str], given: Mapping[str, bool]) -> None:
         """`given` says whether some are there, for a call that runs again."""
         self.missing: set[str] = set()
+        #: By output in a pending folder: those above it that only that one's version can have.
+        self.covered: dict[str, list[str]] = {}
         self._beliefs: dict[str, bool] = {}
         self._given, self._folders = given, set[str]()
         found = FOLDERS_FOUND.search(description)
         for row in found[2].split() if found else ():
             at, count, lacking = map(int, row.split(b":"))
-            self._add([str(each) for each in PurePath(outputs[at]).parents[:lacking]], count)
+            above = [str(each) for each in PurePath(outputs[at]).parents]
+            if lacking:
+                self._add(above[:lacking], count)
+            else:
+                self.covered[outputs[at]] = above[:count]
 
     def begin(self, found: list[str], table: Table) -> None:
         """`found` has the inputs whose folders are sure to be there."""

@@ -26,7 +26,7 @@ from tessel.worker.files.new_folders import NewFolders
 from tessel.worker.files.open_files import OpenFiles
 from tessel.worker.files.remarks import Remarks
 from tessel.worker.files.shelf import Shelf
-from tessel.worker.files.statuses import LOCKED_SHARED
+from tessel.worker.files.statuses import LOCKED_SHARED, Asking
 from tessel.worker.files.table import (
     COPIED,
     DATED,
@@ -45,6 +45,7 @@ from tessel.worker.files.table import (
     MODE_SET,
     NOTED,
     OUT_OF_TURN,
+    REMOVED,
     REPLACED,
     SENT_SIGNAL,
     TAKEN_AWAY,
@@ -57,6 +58,7 @@ from tessel.worker.files.view import View
 from tessel.worker.late_writes import LATE_WRITES
 from tessel.worker.storage import Inputs, Outputs
 
+_USED = How.READ | How.EXECUTED | How.LOADED | How.APPENDED | WRITTEN | REMOVED
 _NODE_ERRORS = {*DISK_ERRORS, errno.ENOMEM, errno.ENFILE}
 
 
@@ -305,6 +307,8 @@ class Sandbox:
             self._notes += (("server", path) for path in islice(unlike, 1))
         if statuses.exact or (entries and statuses.shown):
             self._note_times(call, entries)
+        if entries and statuses.has_asked():
+            self.undeclared.add_reads(self._programs_times(entries))
         twins = []
         if state & NOTED and self._table.paths_with(inodes.LINKED):
             outputs = [use.real for use in layout.uses if use.mode & tree.WRITE] if layout else []
@@ -323,6 +327,8 @@ class Sandbox:
             faults += self._collector.collect(
                 call, layout, appended, failed=failed, is_open=is_open
             )
+            if self._collector.has_overlaid:  # Any read holds back all that is built on it.
+                self.undeclared.add_reads([Read(b"", FOLDER)])
             left = [path for path, (mode, _) in self._collector.left.items() if mode]
             self.undeclared.add_reads(list(self._new_folders.reads(left, self._table)))
         self.undeclared.add_reads(self._remarks.on_names(declared, entries))
@@ -376,6 +382,17 @@ class Sandbox:
                     times.append(Shown(when))
         if len(times) > 1 or any(each.is_change or each.exact_at for each in times):
             self.undeclared.add_reads([Read(b"", FOLDER, times=times)])
+
+    def _programs_times(self, entries: dict[str, Entry]) -> list[Read]:
+        """A program that only asks about a file may be comparing times, as `make` does."""
+        times = [
+            Shown(found.mtime_ns, name_of(path), is_doubtful=bool(flags & _USED))
+            for path, (flags, found) in entries.items()
+            if found and S_ISREG(found.mode) and flags & (How.LOOKED | DECLARED) == How.LOOKED
+            if self.view.statuses.asking([found.inode]) is Asking.MAYBE and not is_untracked(path)
+        ]
+        is_compared = len(times) > 1 and not all(each.is_doubtful for each in times)
+        return [Read(b"", FOLDER, times=times)] if is_compared else []
 
     def _finish_writing(self) -> None:
         """The view is in force for this, since finalizers are part of the task."""

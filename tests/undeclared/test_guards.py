@@ -1,0 +1,39 @@
+"""A lock that was not known as one, or was taken too late, has excluded nobody."""
+
+import pytest
+
+from tests.support.scripts import SCRIPT, write_files
+
+SOURCE = """
+import fcntl, os, time
+from pathlib import Path
+from tessel import sync, task, untracked
+
+shared = Path(untracked("shared"))
+
+@task
+def add(member):
+    (shared / f"began{member}").touch()
+    while len(list(shared.glob("began*"))) < 2:
+        time.sleep(0.01)
+    LOCK
+    (shared / "tally").write_text((shared / "tally").read_text() + "+")
+    UNLOCK
+
+sync([add(member) for member in range(2)])
+print((shared / "tally").read_text())
+"""
+LOCKS = {
+    "folder": ('os.mkdir("busy")', 'os.rmdir("busy")'),
+    "flock": ('fcntl.flock(held := open("busy", "w"), fcntl.LOCK_EX)', "held.close()"),
+}
+
+
+@pytest.mark.parametrize("lock", LOCKS)
+def test_the_run_stops_and_so_does_its_resume(lock, cluster, tmp_path):
+    source = SOURCE.replace("UNLOCK", LOCKS[lock][1]).replace("  LOCK", "  " + LOCKS[lock][0])
+    write_files(tmp_path, {SCRIPT: source, "shared/tally": ""})
+    for _ in range(2):
+        outcome = cluster.runner.run(tmp_path)
+        assert (outcome.status, outcome.stdout) == (1, ""), str(outcome)
+        assert "Its lock busy is private" in outcome.stderr, str(outcome)
