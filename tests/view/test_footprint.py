@@ -141,8 +141,8 @@ CASES = {
 }
 
 
-def run(tmp_path, code):
-    work, private = tmp_path / "work", tmp_path / "node" / "0"
+def run(tmp_path, code, node="node"):
+    work, private = tmp_path / "work", tmp_path / node / "0"
     private.mkdir(parents=True)
     (work / "d").mkdir(parents=True, exist_ok=True)
     for name, text in FILES.items():

@@ -332,11 +332,15 @@ static int carry(const char *from, const char *to) {
     return copy_attributes(to, &place.status);
 }
 
+static bool is_below(const Place *place, const Place *folder) {
+    size_t length = strlen(folder->name);
+    return !strncmp(folder->name, place->name, length) && place->name[length] == '/';
+}
+
 /* The checks that the kernel cannot make, since it does not see both sides. */
 static int check_rename(Place *from, Place *to, unsigned flags) {
-    size_t length = strlen(from->name);
-    if (!strncmp(from->name, to->name, length) && to->name[length] == '/')
-        return fail(EINVAL);
+    if (is_below(to, from) || is_below(from, to))
+        return fail(is_below(to, from) ? EINVAL : ENOTEMPTY);
     if ((from->side == DISK && check_parent(from) < 0) ||
         (to->side == DISK && check_parent(to) < 0))
         return -1;
