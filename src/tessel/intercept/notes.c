@@ -63,8 +63,13 @@ long sight_of(const char *path, How how, bool is_tracked) {
     if (S_ISLNK(status.stx_mode)) {
         RAW(readlinkat, AT_FDCWD, path, target, sizeof target - 1);
         digest = hash_text(target);
-    } else if (S_ISDIR(status.stx_mode) && how == LISTS) {
-        each_entry(path, digest_name, &digest);
+    } else if (S_ISDIR(status.stx_mode)) {
+        int folder = RAW(openat, AT_FDCWD, path, O_PATH | O_CLOEXEC);
+        if (descriptor_path(folder, target) >= 0 && strcmp(target, path))
+            digest = hash_text(target); /* Looks from inside it are noted by their real paths. */
+        RAW(close, folder);
+        if (how == LISTS)
+            each_entry(path, digest_name, &digest);
     } else if (S_ISREG(status.stx_mode)) {
         if (how == READS)
             digest = is_tracked && status.stx_size <= HASHED_BYTES
@@ -92,7 +97,21 @@ static bool is_calls_own(const char *path) {
     return find_slot((Key){NOTE, WROTE, hash_text(path), own_call});
 }
 
+static void note_sight(const char *path, How how);
+
+/* Python reads a module's compiled form in place of its source. */
+static __attribute__((noinline)) void note_source(const char *path, const char *cache) {
+    char source[PATH_MAX];
+    const char *name = strchr(cache + 1, '/');
+    strcpy(mempcpy(mempcpy(source, path, cache - path), name, strcspn(name, ".")), ".py");
+    if (is_tracked_path(source))
+        note_sight(source, READS);
+}
+
 static void note_sight(const char *path, How how) {
+    const char *cache = how == READS ? strstr(path, "/__pycache__/") : NULL;
+    if (cache)
+        return note_source(path, cache);
     if (is_ignored(path) || is_calls_own(path) || !is_first(LOOK, path, own_call << 8 | how))
         return;
     bool is_tracked = is_tracked_path(path);
@@ -117,6 +136,15 @@ void note_write(int file) {
         return;
     if (is_first(WROTE, "", mix(mix(status.stx_ino, own_call), head->open_calls)))
         add_record(CALLS, WROTE, "", (Facts){status.stx_ino});
+    give_log_lock();
+}
+
+/* No later run would be told the same, so the call is not recorded. */
+void note_room(const char *path) {
+    if (!own_call || !is_observed() || !path || is_kernels(path) ||
+        RAW(faccessat, AT_FDCWD, path, F_OK) || !take_log_lock())
+        return;
+    add_record(CALLS, UNSEEN, path, (Facts){.other = "its free room was asked for"});
     give_log_lock();
 }
 
@@ -198,6 +226,15 @@ void note_miss(int at, const char *path) {
     give_log_lock();
 }
 
+/* For `observer.py`. */
+void tessel_log_declare(const char *path, bool is_update) {
+    if (!take_log_lock())
+        return;
+    if (is_tracked_path(path) && is_first(DECLARED_PATH, path, is_update))
+        add_record(LOG, DECLARED_PATH, path, (Facts){.a = is_update});
+    give_log_lock();
+}
+
 /* Programs. */
 
 void note_program(const char *path) {
@@ -255,7 +292,7 @@ void note_untracked_change(const Site *site) {
     if (head->rehearser && site->self.stx_mode && site->self.stx_size &&
         birth_of(site->path) <= birth_of(run_folder()))
         end_if_rehearsal();
-    if (is_first(NOT_UNDONE, "", 0))
+    if (is_first(NOT_UNDONE, site->path, 0))
         add_record(LOG, NOT_UNDONE, site->path, (Facts){0});
 }
 
