@@ -9,7 +9,7 @@
   libc's standard streams never caused a copy.
 - **Fix.** The copy shows the old inode. A lent file is copied as it becomes a standard stream. If a mapping or another of the
   task's processes still has the disk's file, the call runs again with a copy from the start (`intercept/copies.c`).
-- **Cost.** Such calls run twice, and over 1 GiB they are refused. The task's processes are searched for each file that it reads
+- **Cost.** Such calls run twice, and are sent the whole file. The task's processes are searched for each file that it reads
   and then changes. On several nodes they cannot be, so any such update in place runs twice.
 - **Test.** All in `tests/undeclared/cases/one-file.txt`.
 - **Still missed.** A reader on another node while the file is emptied or renamed. A first attempt that waits for ever for the

@@ -10,3 +10,6 @@
 - **Test.** `private-modes` and `a-folders-mode-changes-in-program-order` in `tests/undeclared/cases/dependence.txt`.
 - **Still missed.** Times, owners and extended attributes of the disk's folders are changed in place. So is a mode that lets the
   owner in.
+- **Regression,** found by a model-run tester before any release (`protect_then_clean`). A later task removed a file from a folder that an
+  earlier one had protected. It now runs again, and is denied. The run also stops if the script used the folder's mode too early. The last
+  two tests of `tests/files/test_protection.py` show both.

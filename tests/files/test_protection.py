@@ -111,3 +111,35 @@ def test_a_task_may_replace_anothers_file_but_not_write_it(tmp_path):
     write_files(tmp_path, {SCRIPT: source, "kept": "old", "replaced": "old"})
     outcome = Runner((*ORDINARY, sys.executable)).run(tmp_path)
     assert outcome.stdout.startswith("[Errno 13] Permission denied: 'kept'\nold new"), str(outcome)
+
+
+OVERTAKEN = """
+import os, time
+from pathlib import Path
+from tessel import task, untracked
+
+gate = untracked(Path("gate"))
+
+@task
+def protect(folder):
+    while not gate.exists():
+        time.sleep(0.01)
+    os.chmod(folder, 0o555)
+
+protect("archive")
+"""
+
+
+def test_a_later_task_meets_a_folders_new_protection(tmp_path):
+    rest = 'task(lambda: os.system("rm -f archive/1990; touch gate"))()'
+    write_files(tmp_path, {SCRIPT: OVERTAKEN + rest, "archive/1990": ""})
+    outcome = Runner((*ORDINARY, sys.executable)).run(tmp_path)
+    assert (outcome.status, os.listdir(tmp_path / "archive")) == (0, ["1990"]), str(outcome)
+
+
+def test_the_scripts_later_mode_is_not_replaced_by_a_tasks(cluster, tmp_path):
+    rest = 'os.chmod("archive", 0o700); gate.touch()'
+    write_files(tmp_path, {SCRIPT: OVERTAKEN + rest, "archive/1990": ""})
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.status == 1 and "tessel.barrier()" in outcome.stderr, str(outcome)
+    assert (tmp_path / "archive").stat().st_mode & 0o777 == 0o700

@@ -544,6 +544,7 @@ ALIAS(__readlink_chk, readlink);
 
 /* For libraries, such as libuv, that ask for system calls by number. */
 long syscall(long number, ...) {
+    enum { SEND_BY_PIDFD = 424 }; /* Older headers lack `SYS_pidfd_send_signal`. */
     va_list rest;
     long with[6];
     va_start(rest, number);
@@ -557,6 +558,8 @@ long syscall(long number, ...) {
         return execve((char *)with[0], (char **)with[1], (char **)with[2]);
     if (number == SYS_fstat || number == SYS_lseek)
         ask_size(with[0], NULL);
+    if (number == SEND_BY_PIDFD && is_viewing())
+        add_state(MAY_SIGNAL);
     Place place;
     long result;
     if (call && is_viewing() && !redirect(call, with, &place, &result))

@@ -160,9 +160,22 @@ static int claim(Place *place, unsigned flags) {
     return check_parent(place) < 0 ? -1 : take_over(place, flags);
 }
 
+/* For a call that may make a name. If that fails for want of its folder, the task has missed that. */
+static int resolve_new(Place *place, int at, const char *path, int following) {
+    int result = resolve(place, at, path, following);
+    if (result < 0 && errno == ENOENT && place->name && has_event(MISSED, place->name)) {
+        char *folder = strndupa(place->name, strrchr(place->name, '/') - place->name);
+        if (*folder && !(flags_of(folder) & (FOLDER | ABOVE_MARK | WRITTEN))) {
+            add_flags(folder, LOOKED, &place->status);
+            note_quietly(MISSED, folder);
+        }
+    }
+    return result;
+}
+
 /* For a call that makes something where nothing may be. */
 int prepare_new(Place *place, int at, const char *path) {
-    return resolve(place, at, path, NO_FOLLOW) < 0 ? -1 : claim(place, ABSENT);
+    return resolve_new(place, at, path, NO_FOLLOW) < 0 ? -1 : claim(place, ABSENT);
 }
 
 static bool only_appends(int flags) {
@@ -194,7 +207,8 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
     if (flags & O_CREAT && flags & O_EXCL)
         return prepare_new(place, at, path) < 0 ? -1
                                                 : check_untracked_change(place, CHANGED_UNTRACKED);
-    if (resolve(place, at, path, flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW) < 0)
+    int following = flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW;
+    if ((flags & O_CREAT ? resolve_new : resolve)(place, at, path, following) < 0)
         return -1;
     if (check_untracked_open(place, flags) < 0)
         return -1;
@@ -372,7 +386,7 @@ int renameat2(int from_at, const char *from_path, int to_at, const char *to_path
     Place from, to;
     if (ANNOUNCE(RENAMING, from_at, from_path, 0, to_at, to_path) < 0 ||
         look(&from, from_at, from_path, NO_FOLLOW, LOOKED) < 0 ||
-        resolve(&to, to_at, to_path, NO_FOLLOW) < 0 ||
+        resolve_new(&to, to_at, to_path, NO_FOLLOW) < 0 ||
         check_untracked_change(&from, CHANGED_UNTRACKED) < 0 ||
         check_untracked_change(&to, CHANGED_UNTRACKED) < 0)
         return -1;

@@ -101,7 +101,9 @@ bool is_for_pattern(const Place *folder, const void *caller) {
     return is_undeclared(folder) && tell_listener(LISTED_WHOLE, folder, caller);
 }
 
-static __thread bool is_ensuring; /* For the next path that is resolved. */
+/* For the next path that is resolved. */
+static __thread bool is_ensuring;
+static __thread const void *asker;
 
 static bool has_beliefs(void) { return is_viewing() && add_state(0) & HAS_BELIEFS; }
 
@@ -109,13 +111,18 @@ void before_folder_use(const void *caller) {
     static const Place nowhere = {.path = ""};
     if (has_beliefs())
         is_ensuring = tell_listener(CONTENT, &nowhere, caller);
+    asker = caller;
 }
 
 void note_folder_use(const Place *place) {
     if (place->name && has_beliefs() && !(place->flags & DECLARED) &&
         flags_of(place->name) & (ABOVE_MARK | ABSENT))
         note_quietly(is_ensuring ? ENSURED : QUESTIONED, place->name);
+    const void *caller = asker;
     is_ensuring = false;
+    asker = NULL;
+    if (is_undeclared(place) && !place->status.st_mode && !tell_listener(MISSED, place, caller))
+        note_quietly(MISSED, place->name);
 }
 
 /* Sizes. */

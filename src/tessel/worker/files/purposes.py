@@ -13,7 +13,7 @@ from threading import get_ident
 from types import FrameType
 
 from tessel.intercept.preload import LIBRARY
-from tessel.worker.files.table import CONTENT, FIRST_READ, LISTED_WHOLE, Table
+from tessel.worker.files.table import CONTENT, FIRST_READ, LISTED_WHOLE, MISSED, Table
 
 _PACKAGE = __name__.partition(".")[0]
 _IMPORTING = _PACKAGE, "importlib", "_frozen_importlib_external", "zipimport"
@@ -38,6 +38,8 @@ def listen(
             return False
         if event == LISTED_WHOLE:
             return on_listing(os.fsdecode(path), frame)
+        if event == MISSED:
+            return _makes_parents(frame)
         if event != FIRST_READ:
             return _is_content(frame) if event == CONTENT else _only_tests(frame)
         if on_read and _package_of(frame) not in _IMPORTING and not path.endswith(b".py"):
@@ -66,11 +68,21 @@ def _only_tests(start: FrameType) -> bool:
     return False
 
 
-def _is_content(first: FrameType) -> bool:
-    """Whether a folder is made, or tested for on the way to that, by code that would take any."""
-    frame = first
+def _past_path_modules(frame: FrameType) -> FrameType:
     while _package_of(frame) in PATH_MODULES and frame.f_code.co_name != "mkdir" and frame.f_back:
         frame = frame.f_back
+    return frame
+
+
+def _makes_parents(first: FrameType) -> bool:
+    if (package := _package_of(frame := _past_path_modules(first))) == "os":
+        return frame.f_code.co_name == "makedirs"
+    return package == "pathlib" and bool(frame.f_locals.get("parents"))
+
+
+def _is_content(first: FrameType) -> bool:
+    """Whether a folder is made, or tested for on the way to that, by code that would take any."""
+    frame = _past_path_modules(first)
     if (package := _package_of(frame)) not in ("os", "pathlib"):
         return package in (_PACKAGE, "tempfile") and frame is first
     is_for_parent = frame.f_back is not None and frame.f_back.f_code is frame.f_code
