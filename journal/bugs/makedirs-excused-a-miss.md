@@ -1,6 +1,6 @@
 # `makedirs` excused an earlier miss
 
-- **Found by** seeds 34 and 112 of `tests/undeclared/test_random_operations.py`.
+- **Found by** two of the first 130 seeds of `tests/undeclared/test_random_operations.py`.
 - **Showed** as a task that found a folder missing, though line by line it was there, and then called `os.makedirs`.
 - **Cause.** Any look at the parent of a new folder passed for that function's own. A write that failed for want of the folder was
   no look at it.

@@ -37,6 +37,8 @@ NAMES = ["w/a", "w/b", "w/c", "w/d", "w/e", "w/d/a", "w/d/b", "w/e/a", "w/b/a"]
 STEPS = [
     "open({0!r}).read()",
     "os.path.isdir({0!r})",
+    "os.lstat({0!r}).st_mode",
+    "shutil.copy({0!r}, {1!r})",
     "sorted(os.listdir({0!r}))",
     "sorted(glob.glob('w/*/a*'))",
     "open({0!r}, 'w').write('{2}')",

@@ -85,7 +85,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     given_names: list[str] = []  #: Those in a listed folder that did not come from the disk,
     declared_names: list[str] = []  #: and those that its digest leaves out.
     changed_ns: int = 0  #: Of a large file: the time of its status, which no copy keeps.
-    mode: int = 0  #: Of a file on disk, or of a folder.
+    mode: int = 0  #: Of a file or folder.
     old: Old = Old.NONE
     content: bytes = b""  #: Of an old file that the task was given, packed, unless it is large.
     is_lock: bool = False  #: It took this, and then wanted an untracked path before its turn.

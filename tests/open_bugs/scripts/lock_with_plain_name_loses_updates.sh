@@ -1,10 +1,11 @@
 #: Wrong answers
-#: A lock file with a plain name, or one that is taken late, does not make tasks take turns. Declare what it guards.
+#: A lock file does not make tasks take turns at a server. For an untracked file, one with a plain name or that is taken late
+#: stops the run. Pass the lock through `tessel.untracked`.
 #: Varies: only a sleep orders it.
 #: Shows: FAULT: exit 0, the counter is
 # Eight tasks add one to an untracked counter, each under a lock. Right: 8, or a refusal.
-# FORM is `name` (the lock is a folder called tally.busy; the default), `progress` (flock on tally.lock, after a line to
-# an untracked progress file) or `server` (flock on tally.lock, and a server has the counter). Control: a folder tally.lock.
+# FORM is `name` (the lock is a folder called tally.busy), `progress` (flock on tally.lock, after a line to
+# an untracked progress file) or `server` (flock on tally.lock, and a server has the counter; the default). Control: a folder tally.lock.
 . "$(dirname "$0")/job.bash"
 cat > study.py <<'P'
 import contextlib, fcntl, os, sys, time, urllib.request, tessel
@@ -52,6 +53,6 @@ print(server.server_port, file=open("../new", "w"), flush=True); os.rename("../n
 P
 "$PYTHON" ../server.py 2> /dev/null & await ../port
 echo 0 > ../ctl/tally; [ "$CONTROL" ] && FORM=control
-run study.py "${FORM:-name}" "$(cat ../port)" > ../out 2> ../err; status=$?; cat ../err
+run study.py "${FORM:-server}" "$(cat ../port)" > ../out 2> ../err; status=$?; cat ../err
 [ "$status $(cat ../out)" = "0 8" ] || refused $status ../err
 verdict $? "exit $status, the counter is $(cat ../out); line by line, 8"

@@ -12,7 +12,7 @@ from tessel.protocol.work import Body, Call
 from tessel.trees import sights, tree
 from tessel.trees.sights import FOLDER, MISSING, Shape, Sight
 from tessel.trees.tree import Packed, Tree
-from tessel.values import locks
+from tessel.values import locks, origin
 from tessel.values.uses import Deed, Read, Shown, Uses, path_of
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.footprint import is_inside
@@ -114,6 +114,10 @@ class Given:
             if write.locks and os.path.isfile(private := self._view.root + write.path):
                 self.locks[write.path] = write.locks
                 self._lock(private, write.locks)
+        ways = frozenset().union(*map(with_parents, set(map(os.path.dirname, contents))))
+        for folder in ways - above - with_parents(origin.directory):
+            if declared.isdisjoint(with_parents(folder)):
+                self._view.give_folder(folder, None, is_private=False)
         for path, (content, _) in contents.items():
             if self.sights[path] == FOLDER and declared.isdisjoint(with_parents(path)):
                 self._give_folder(path, content.items[0][1], has_outputs=path in above)

@@ -1,7 +1,7 @@
-#: Wrong answers
-#: A reader of a `WriteDir` that was rewritten in part gives a wrong result before the job stops. Declare it `ReadWriteDir`.
+#: Correct scripts that are refused
+#: A task rewrites only part of a pending `WriteDir`. Declare it `ReadWriteDir`.
 #: Shows: left part of its WriteDir
-"""A second call writes fewer parts to a `WriteDir`. A wrong count is printed, and only then does the run stop.
+"""A second call writes fewer parts to a `WriteDir`.
 
 It passes with a barrier between the writers (`--args control`).
 """
