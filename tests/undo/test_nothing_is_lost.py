@@ -166,3 +166,23 @@ def test_going_back_is_no_removal_of_an_earlier_runs_file(project):
     project.stop()
     project.run("--discard")
     assert project.saved() == [("result", "first")]
+
+
+def test_anothers_file_stays_in_a_folder_that_was_renamed_after_the_call(project):
+    (project / "draft").mkdir()
+    project.write("""
+        from tessel.undo import paused
+        run.mark(2)
+        os.rename("draft", "set"); Path("set/part").touch()
+        with paused():
+            Path("set/part").write_text("theirs")
+        run.undo_to(2)
+    """)
+    project.stop()
+    assert project.read("set/part") == "theirs"
+
+
+def test_a_looping_link_in_a_folders_place_is_no_error(project):
+    (project / "d").mkdir()
+    project.write('os.remove("d/a"); os.rmdir("d"); os.symlink("d", "d")', **{"d/a": "old"})
+    project.run()

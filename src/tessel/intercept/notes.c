@@ -227,11 +227,11 @@ void note_miss(int at, const char *path) {
 }
 
 /* For `observer.py`. */
-void tessel_log_declare(const char *path, bool is_update) {
+void tessel_log_declare(const char *path, bool is_update, long now) {
     if (!take_log_lock())
         return;
     if (is_tracked_path(path) && is_first(DECLARED_PATH, path, is_update))
-        add_record(LOG, DECLARED_PATH, path, (Facts){.a = is_update});
+        add_record(LOG, DECLARED_PATH, path, (Facts){.a = is_update, .b = now});
     give_log_lock();
 }
 

@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
+from time import time_ns
 from typing import Any, Literal
 
 from tessel.intercept import layout, looked_up
@@ -161,7 +162,7 @@ def look(path: str, how: How) -> None:
 
 def declare(path: str, *, is_update: bool) -> None:
     """Note that a call has declared a path, whether or not it will ever be on disk."""
-    _library.tessel_log_declare(os.fsencode(path), is_update)
+    _library.tessel_log_declare(os.fsencode(path), is_update, ctypes.c_long(time_ns()))
 
 
 def sight(path: str, how: How) -> int:

@@ -23,7 +23,9 @@ _MOST_SEPARATE_SYNCS = 200
 def status_of(path: str) -> stat_result | None:
     try:
         return lstat(path)
-    except (FileNotFoundError, NotADirectoryError):
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP):
+            raise
         return None
 
 

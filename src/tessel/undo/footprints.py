@@ -28,10 +28,8 @@ class Footprint:
         self._vacated, self._origins = set[str](), dict[str, str]()
         self._sought_elsewhere, records = set[str](), list[Record]()
         self._own_listed, self._claimed = set[str](), set[str]()  # Those count with all below them.
-        self._filled, self._listed_late = (
-            set[str](),
-            set[str](),
-        )  # Folders with the runs' own files.
+        # Folders with the runs' own files, and those of them that were then listed.
+        self._filled, self._listed_late = set[str](), set[str]()
         self._last_new = Record(Kind.NEW, "")
         for run in later:
             records += run.records()

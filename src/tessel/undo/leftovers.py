@@ -197,6 +197,8 @@ class _Settling:
 
     def _settle(self, item: str, path: str) -> None:
         if _DRAFT.fullmatch(os.path.basename(path)):
+            if any(files.is_within(each, {path}) for each in self._foreign - {path}):
+                self._saver.drop(item, path)
             return
         if files.is_folder(item):
             return self._settle_folder(item, path)

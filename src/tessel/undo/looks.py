@@ -87,10 +87,14 @@ def overtaken(records: Sequence[Record]) -> list[str]:
 
 
 def uneven_updates(run: LoggedRun) -> set[str]:
-    """Return the paths that calls update, if there are several and one has got an update."""
-    paths = {each.path for each in run.records() if each.kind == Kind.DECLARED and each.a}
-    times = (status.st_mtime_ns for path in paths for _, status in files.walk(path))
-    return paths if len(paths) > 1 and any(each >= run.entry.began_ns for each in times) else set()
+    """Return the paths that calls update, if one got an update after another's was called for."""
+    called = {each.path: each.b for each in run.records() if each.kind == Kind.DECLARED and each.a}
+    first = sorted(called, key=called.__getitem__)[:2]
+    for path in called if len(called) > 1 else ():
+        since = called[first[path == first[0]]]
+        if any(status.st_mtime_ns >= since for _, status in files.walk(path)):
+            return set(called)
+    return set()
 
 
 def early_markers(run: LoggedRun) -> set[str]:

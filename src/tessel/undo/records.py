@@ -37,7 +37,7 @@ class Kind(StrEnum):
     PRESENT = "e"  #: It is old, and was only asked about.
     OWN_LISTING = "D"  #: It is a new folder, and was listed.
     NOT_UNDONE = "U"  #: It is untracked, and may have been changed.
-    DECLARED = "P"  #: A call has declared it. `a` says that the call updates it.
+    DECLARED = "P"  #: A call declared it at the time `b`. `a` says that the call updates it.
     CONNECT = "c"  #: The program `other` connected to this address. `a`: it is not the script.
     PROGRAM = "x"  #: This program was started.
     LIBRARY = "L"  #: This library was loaded.

@@ -84,7 +84,9 @@ class Steps:
         if theirs:
             with observer.paused():
                 self._save_overwritten(going, theirs)
-            model = Rewound(going, {*spare, *theirs}, kept_before=parts.kept_before)
+            above = {each for path in theirs for each in files.upwards(path)}
+            renamed = above & {each.other for each in going if each.kind == Kind.MOVED}
+            model = Rewound(going, {*spare, *theirs, *renamed}, kept_before=parts.kept_before)
             self._notify(f"someone else has made, changed or opened {named(theirs)}, which stays")
         if self._run.log[Head.STEPS_LOST] >= mark or self._run.log[Head.GAVE_UP] or model.lost:
             self._notify("the script's changes after the call that failed stay, for lack of room")

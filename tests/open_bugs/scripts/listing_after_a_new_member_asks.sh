@@ -12,6 +12,6 @@ if os.path.exists("$D/stop"):
 print(len(glob.glob("*.txt")))
 P
 stopped "$T" run s.py; sed -i s/member0/member1/ s.py
-found=$(timeout 120 "$T" run s.py < /dev/null); status=$?
+found=$(timeout 120 "$T" run s.py < /dev/null 2> "$D/err"); status=$?; cat "$D/err"
 [ "$status $found" = "0 2" ]
 verdict $? "exit $status, found $found; under Python: 2"

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import xxhash
 
+from tessel.intercept import observer
 from tessel.values.modules import library_folders
 from tessel.values.setup import installed
 
@@ -38,7 +39,9 @@ def _builds() -> dict[str, str]:
 @cache
 def _texts(script: Path) -> dict[Path, str]:
     texts = {}
-    for file in {script, *script.parent.glob("*.py")}:
+    with observer.paused():  # A notebook is observed already, and this listing is not its own.
+        beside = set(script.parent.glob("*.py"))
+    for file in {script, *beside}:
         with suppress(OSError):
             texts[file] = file.read_text(errors="replace")
     return texts
