@@ -44,6 +44,17 @@ static int make_parents(char *path) {
     return result < 0 && errno != EEXIST ? -1 : 0;
 }
 
+/* A name comes to one of the disk's folders, or leaves it. The private folder has the time of that. */
+static void date_parent(Place *place) {
+    char *slash = strrchr(place->name, '/');
+    *slash = 0;
+    if ((flags_of(place->name) & (FOLDER | HIDING)) == FOLDER) {
+        note_quietly(NEW_NAMES, place->name);
+        KERNEL(utimensat, AT_FDCWD, place->private, NULL, 0);
+    }
+    *slash = '/';
+}
+
 /* From now on, the place is the private one, whether or not anything is there yet. */
 static int take_over(Place *place, unsigned flags) {
     if (place->side == OUTSIDE)
@@ -61,7 +72,11 @@ static int take_over(Place *place, unsigned flags) {
     bool has_parents = place->side == PRIVATE && (place->status.st_mode || place->flags & DECLARED);
     place->side = PRIVATE;
     place->path = place->private;
-    return has_parents ? 0 : make_parents(place->private);
+    if (!has_parents && make_parents(place->private) < 0)
+        return -1;
+    if (!(place->status.st_mode || place->flags & OCCUPIED) || flags & REMOVED)
+        date_parent(place);
+    return 0;
 }
 
 static int copy_attributes(const char *to, const struct stat *status) {
@@ -145,9 +160,22 @@ static int claim(Place *place, unsigned flags) {
     return check_parent(place) < 0 ? -1 : take_over(place, flags);
 }
 
+/* For a call that may make a name. If that fails for want of its folder, the task has missed that. */
+static int resolve_new(Place *place, int at, const char *path, int following) {
+    int result = resolve(place, at, path, following);
+    if (result < 0 && errno == ENOENT && place->name && has_event(MISSED, place->name)) {
+        char *folder = strndupa(place->name, strrchr(place->name, '/') - place->name);
+        if (*folder && !(flags_of(folder) & (FOLDER | ABOVE_MARK | WRITTEN))) {
+            add_flags(folder, LOOKED, &place->status);
+            note_quietly(MISSED, folder);
+        }
+    }
+    return result;
+}
+
 /* For a call that makes something where nothing may be. */
 int prepare_new(Place *place, int at, const char *path) {
-    return resolve(place, at, path, NO_FOLLOW) < 0 ? -1 : claim(place, ABSENT);
+    return resolve_new(place, at, path, NO_FOLLOW) < 0 ? -1 : claim(place, ABSENT);
 }
 
 static bool only_appends(int flags) {
@@ -179,7 +207,8 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
     if (flags & O_CREAT && flags & O_EXCL)
         return prepare_new(place, at, path) < 0 ? -1
                                                 : check_untracked_change(place, CHANGED_UNTRACKED);
-    if (resolve(place, at, path, flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW) < 0)
+    int following = flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW;
+    if ((flags & O_CREAT ? resolve_new : resolve)(place, at, path, following) < 0)
         return -1;
     if (check_untracked_open(place, flags) < 0)
         return -1;
@@ -317,11 +346,15 @@ static int carry(const char *from, const char *to) {
     return copy_attributes(to, &place.status);
 }
 
+static bool is_below(const Place *place, const Place *folder) {
+    size_t length = strlen(folder->name);
+    return !strncmp(folder->name, place->name, length) && place->name[length] == '/';
+}
+
 /* The checks that the kernel cannot make, since it does not see both sides. */
 static int check_rename(Place *from, Place *to, unsigned flags) {
-    size_t length = strlen(from->name);
-    if (!strncmp(from->name, to->name, length) && to->name[length] == '/')
-        return fail(EINVAL);
+    if (is_below(to, from) || is_below(from, to))
+        return fail(is_below(to, from) ? EINVAL : ENOTEMPTY);
     if ((from->side == DISK && check_parent(from) < 0) ||
         (to->side == DISK && check_parent(to) < 0))
         return -1;
@@ -353,7 +386,7 @@ int renameat2(int from_at, const char *from_path, int to_at, const char *to_path
     Place from, to;
     if (ANNOUNCE(RENAMING, from_at, from_path, 0, to_at, to_path) < 0 ||
         look(&from, from_at, from_path, NO_FOLLOW, LOOKED) < 0 ||
-        resolve(&to, to_at, to_path, NO_FOLLOW) < 0 ||
+        resolve_new(&to, to_at, to_path, NO_FOLLOW) < 0 ||
         check_untracked_change(&from, CHANGED_UNTRACKED) < 0 ||
         check_untracked_change(&to, CHANGED_UNTRACKED) < 0)
         return -1;
