@@ -1,11 +1,8 @@
-# A change of folder before the first call stops the job
+# A change of folder before the first call stopped the job
 
-**Found by** a model-run tester of clients and connectors.
-
-**How it showed.** A task wrote an undeclared file, and the job stopped over "a folder that this job has left". pytest
-ended with 1 and printed nothing, and xdist's workers crashed.
-
-**Cause.** `OldFolders` takes `origin.directory`, from the import, for the job's folder. A hosted job takes its folder
-at the first call.
-
-**Open.** `tests/open_bugs/scripts/folder_changed_before_first_call.sh` shows it.
+- **Found by** a model-run tester: `folder_changed_before_first_call`.
+- **Showed:** A task's undeclared file was said to be in a folder that the job had left.
+- **Cause:** `OldFolders` took the import's folder for the job's.
+- **Fix:** It is given the folder in which the job started.
+- **Cost:** None.
+- **Test:** `tests/insight/test_notebook_files.py`.

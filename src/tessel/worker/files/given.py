@@ -12,7 +12,7 @@ from tessel.protocol.work import Body, Call
 from tessel.trees import sights, tree
 from tessel.trees.sights import FOLDER, MISSING, Shape, Sight
 from tessel.trees.tree import Packed, Tree
-from tessel.values import locks
+from tessel.values import locks, origin
 from tessel.values.uses import Deed, Read, Shown, Uses, path_of
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.footprint import is_inside
@@ -114,6 +114,10 @@ class Given:
             if write.locks and os.path.isfile(private := self._view.root + write.path):
                 self.locks[write.path] = write.locks
                 self._lock(private, write.locks)
+        ways = frozenset().union(*map(with_parents, set(map(os.path.dirname, contents))))
+        for folder in ways - above - with_parents(origin.directory):
+            if declared.isdisjoint(with_parents(folder)):
+                self._view.give_folder(folder, None, is_private=False)
         for path, (content, _) in contents.items():
             if self.sights[path] == FOLDER and declared.isdisjoint(with_parents(path)):
                 self._give_folder(path, content.items[0][1], has_outputs=path in above)
@@ -144,14 +148,10 @@ class Given:
                 return read.path
         if not self._found_before or not any(map(self._is_used_unchecked, outputs)):
             return ""
-        now = {read.name: read.sight for read in uses.reads if read.locks is None}
-        own = {write.name for write in uses.writes}
-        for read in self._found_before:
-            old, new = read.sight, now.get(read.name, read.sight)
-            if old.shape is new.shape is Shape.FILE and read.name not in own:
-                is_hashed = old.digest and new.digest
-                if old.size != new.size or (is_hashed and old.digest != new.digest):
-                    return read.path
+        now = {read.name: read for read in uses.reads if _is_plain(read)}
+        for read in filter(_is_plain, self._found_before):
+            if _differ(read, now.get(read.name, read)):
+                return read.path
         return ""
 
     def at(self, path: str) -> Sight | None:
@@ -225,6 +225,21 @@ class Given:
             del contents[path], self.sights[path]
         self._hidden = {path for path in self._hidden if not is_inside(path, ends)}
         return contents
+
+
+def _is_plain(read: Read) -> bool:
+    is_vague = read.sight.shape in (Shape.ANYTHING, Shape.UNSTEADY) or read.is_of_size
+    return not is_vague and bool(read.name or read.is_listing)
+
+
+def _differ(before: Read, now: Read) -> bool:
+    old, new = before.sight, now.sight
+    if before.or_folder and new == FOLDER:
+        return False
+    if old.digest and new.digest:
+        return old.digest != new.digest
+    is_redated = bool(old.mtime_ns and new.mtime_ns) and old.mtime_ns != new.mtime_ns
+    return (old.shape, old.size) != (new.shape, new.size) or is_redated
 
 
 def _joined(*files: Tree) -> Tree:
