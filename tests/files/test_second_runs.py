@@ -129,11 +129,14 @@ def test_what_is_not_made_again_comes_back(stop, study):
     assert study.files() == AFTER_MODEL | {"balance": "0+"}
 
 
-def test_files_of_other_names_come_back_into_a_folder_that_is_made_again(study):
+def test_files_of_other_names_in_a_declared_folder_are_saved_and_can_be_put_back(study):
     study.fail('model("m", "low"); fill("out", "low")')
-    study.run('model("m", "high"); fill("out", "high")')
-    made = {"m/low": "a week", "m/high": "a week", "out/low": "low", "out/high": "high"}
-    assert study.files() == BEFORE | made | {"m/restart": "0+"}
+    notices = study.run('model("m", "high"); fill("out", "high")').stderr
+    made = BEFORE | {"m/high": "a week", "out/high": "high", "m/restart": "0+"}
+    assert study.files() == made
+    command = notices.partition("whose paths are free: ")[2].splitlines()[0]
+    subprocess.run(command, shell=True, check=True)
+    assert study.files() == made | {"m/low": "a week", "out/low": "low"}
 
 
 @pytest.mark.parametrize("start", ['model("m")', 'shutil.rmtree("m"); fill("m", "first")'])
