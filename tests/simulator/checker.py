@@ -219,6 +219,8 @@ class Checker:
         names = self._run.program.names
         again = {names[ticket] for unit in units for _, ticket in unit.revived}
         unchecked = [names[v] for unit in units for _, versions in unit.redone for v in versions]
+        if not again <= self._needed:  # This batch may have revoked a reader.
+            self._find_needed()
         assert again <= self._needed and (self.redoing or not again), "a done task ran again"
         self._unchecked.update(unchecked)
         for version in unchecked if self.edited else ():
