@@ -242,8 +242,9 @@ def test_a_barrier_after_calls_whose_input_has_changed_is_passed(laptop):
         import tessel
         results = [tessel.task(lambda n: n * open("rate").read())(n) for n in range(4)]
         tessel.barrier()
+        tessel.task(lambda text: len(text))(results[1])
     """
     laptop.write(script, {"rate": "7"})
     laptop.run("--reuse")
     laptop.edit("7", "8", "rate")
-    assert "0 calls would be skipped, and 4 would run" in dry(laptop, "--reuse")
+    assert "0 calls would be skipped, and 5 would run" in dry(laptop, "--reuse")

@@ -59,6 +59,8 @@ class Forecaster:
             if graph.tasks.state[task] < DONE:
                 self._will_run(task, self._resume.reasons.for_unknown(task))
                 graph.release([version for version in graph.inputs(task) if version < 0])
+            elif any(map(self._would_change, graph.inputs(task))):
+                self._will_run(task, DEPENDS)
         self._take_back(needs.unproven, "runs again: a value that it read has been made again")
         for blob in [version for version in message.dropped if version < 0]:
             graph.blobs.drop(blob)
@@ -117,6 +119,10 @@ class Forecaster:
                 else:
                     line.skipped += calls
         return Forecast(list(lines.values()), stop, len(self.unretired))
+
+    def _would_change(self, version: int) -> bool:
+        producer = self.graph.versions.producer[version] if version > 0 else 0
+        return self.would_run(producer) and not self.graph.tasks.constant[producer]
 
     def _will_run(self, task: int, reason: str) -> None:
         self._why[task] = self._why[task] or self._reasons.setdefault(reason, len(self._reasons))
