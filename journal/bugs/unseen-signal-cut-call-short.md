@@ -1,0 +1,9 @@
+# A call that an unseen signal cut short was recorded as done
+
+**Found by** a model-run tester, with `unseen_signal_cuts_call_short`.
+
+**It showed as** `1 steps` for `3 steps`, with status 0, after a `SIGTERM` from outside.
+
+**Cause.** `intercept/children.c` has no hook for `wait`, and `interrupts.c` sees only handlers, in programs that load it.
+
+**Open.**
