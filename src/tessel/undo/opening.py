@@ -66,6 +66,7 @@ def begin(
         try:
             logged.log[Head.NOTES_GONE] = logged.entry.number > 0
             logged.log[Head.REHEARSER] = os.getpid() if choice.dry_run else 0
+            logged.log[Head.KEEPS] = choice.keep or bool(choice.kept_paths)
             room.prepare(logged)
             index.save()
             flags.put_up(job, index)
@@ -82,9 +83,7 @@ def begin(
     return run
 
 
-def reopen(
-    job: Job, version: str, work: list[members.Work], draws: list[str], notify: Notify
-) -> None:
+def reopen(job: Job, version: str, work: list[members.Work], notify: Notify) -> None:
     """Put other members' files back, as a run of a new job that then stops."""
     owners: dict[str, list[str]] = {}
     for each in work:
@@ -100,8 +99,6 @@ def reopen(
             for name in endings:  # The finished job's process has still to exit.
                 files.store(f"{run.folder}/{name}", None)
             files.store(f"{run.log_folder}/{members.OWNERS}", owners)
-            for token in draws:
-                run.saw_draw(token)
             for each in (each for each in work if each.saved):
                 if files.exists(each.path):
                     os.unlink(each.path)

@@ -8,6 +8,7 @@ See `stop_for_room` in `intercept/log.c`. A run that nothing could resume drops 
 import errno
 import os
 import stat
+import tempfile
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -36,7 +37,8 @@ def prepare(run: LoggedRun) -> None:
         " contents. Nothing is lost. Free some room, and give the same command again. Paths that"
         " the script gives to tessel.untracked take none, and are not undone."
     )
-    earlier = (each for each in run.index.logged() if each.entry.state == State.UNDONE)
+    undone = (each for each in run.index.logged() if each.entry.state == State.UNDONE)
+    earlier = (each for each in undone if not plans.load(each).foreign)  # Or others' work is there.
     if left := [folder for each in earlier for folder in _folders(each, applying.FOLDER)]:
         text += f" Stopped runs' outputs wait in {named(left)}. You may delete those."
     if run.index.is_resumable:
@@ -61,6 +63,12 @@ def tend(run: LoggedRun, *, looks_ahead: bool) -> None:
         _drop_log(run)
     if is_asked:
         run.log[Head.MADE_ROOM] = wanted
+
+
+def note_double(run: LoggedRun, item: str, path: str) -> None:
+    """An undone run's leftover goes, since a later run has the same at a path."""
+    if status := files.status_of(path):
+        run.note(_DOUBLES, [item, path, status.st_size, status.st_mtime_ns])
 
 
 def give_back(run: LoggedRun, notify: Notify) -> None:
@@ -97,7 +105,7 @@ def _make_room(run: LoggedRun) -> bool:
             if _are_twins(path, item, status.st_size, status.st_ctime_ns) and files.exists(item):
                 files.sync([path, os.path.dirname(path)])
                 os.unlink(item)
-                each.note(_DOUBLES, [item, path, status.st_size, status.st_mtime_ns])
+                note_double(each, item, path)
                 has_freed = True
     return has_freed
 
@@ -124,7 +132,19 @@ def _folders(run: LoggedRun, name: str) -> list[str]:
 def _is_burden(run: LoggedRun) -> bool:
     names = "items", asides.FOLDER, applying.FOLDER
     held = (folder for each in run.index.logged() for n in names for folder in _folders(each, n))
-    return sum(_bytes_in(folder) / max(_reserve(folder), 1) for folder in held) >= 1
+    return (
+        sum(_bytes_in(folder) / max(_reserve(folder), 1) for folder in filter(_is_full, held)) >= 1
+    )
+
+
+def _is_full(folder: str) -> bool:
+    """Only a trial shows a quota."""
+    try:
+        with tempfile.TemporaryFile(dir=os.path.dirname(folder)) as trial:
+            os.posix_fallocate(trial.fileno(), 0, _SPARE_BYTES)
+    except OSError:
+        return True
+    return _free_bytes(folder) < _reserve(folder)
 
 
 def _reserve(folder: str) -> int:
