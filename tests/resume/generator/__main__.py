@@ -1,4 +1,7 @@
-"""Tries many seeds: python -m tests.resume.generator FIRST END [--jobs N] [--keep FOLDER]"""
+"""Tries many seeds: python -m tests.resume.generator FIRST END [--jobs N] [--keep FOLDER]
+
+With --losses, as root, it checks that no bytes vanish.
+"""
 
 import argparse
 import os
@@ -9,15 +12,18 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from tests.resume.generator.histories import make_history
+from tests.resume.generator.losses import LossTrial
 from tests.resume.generator.scripts import make_plan
 from tests.resume.generator.trials import Trial, Verdict
 from tests.support.clusters import running_cluster
 
 
-def try_seed(cluster, keep, seed):
+def try_seed(cluster, keep, losses, seed):
+    trial, make = (LossTrial, make_history) if losses else (Trial, make_plan)
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as root:
         try:
-            verdict = Trial(make_plan(seed), Path(root).resolve(), cluster).run()
+            verdict = trial(make(seed), Path(root).resolve(), cluster).run()
         except AssertionError as error:
             verdict = Verdict("unjudged", str(error))
         if keep and verdict.word != "right":
@@ -33,6 +39,7 @@ def main():
     parser.add_argument("end", type=int)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--keep", type=Path, help="copy what is not right here")
+    parser.add_argument("--losses", action="store_true", help="play histories: see losses.py")
     options, words, tasks = parser.parse_args(), Counter(), Counter()
     seeds = range(options.first, options.end)
     with (
@@ -40,7 +47,7 @@ def main():
         running_cluster(folder, slots=options.jobs) as cluster,
         ProcessPoolExecutor(options.jobs) as pool,
     ):
-        verdicts = pool.map(partial(try_seed, cluster, options.keep), seeds)
+        verdicts = pool.map(partial(try_seed, cluster, options.keep, options.losses), seeds)
         for seed, verdict in zip(seeds, verdicts, strict=True):
             words[verdict.word] += 1
             if verdict.word != "right":
