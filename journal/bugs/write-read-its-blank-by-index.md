@@ -9,7 +9,7 @@ selection is a copy. It also took `np.sum(x, 0, None, out)` for a look.
 
 **Fix.** Variables from before the fill are checked to the function's end. Only a sum's first argument is a look.
 
-A second tester showed that such a variable could still be returned, or printed after a filling loop. Once any variable may
+A second tester (`write_returns_blank_item`) showed that such a variable could still be returned, or printed after a filling loop. Once any variable may
 hold a part, neither passes.
 
 **Cost.** A task that takes a view before the fill, and reads it afterwards, acts as `ReadWrite`.
