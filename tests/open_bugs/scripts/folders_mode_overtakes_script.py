@@ -1,7 +1,6 @@
-#: Wrong answers
-#: A task's `chmod` of an undeclared folder lands after the script's later `chmod`, `stat` or rename of it. Sync the
-#: call first.
-#: Shows: (?s)another stdout.*0o775
+#: Correct scripts that are refused
+#: The script uses an undeclared folder whose mode an unfinished task changes. Sync the call first.
+#: Shows: writes results without declaring it
 """The script makes a folder private, and it ends open to all."""
 
 import os
