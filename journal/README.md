@@ -72,6 +72,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Resumes
 
+- [Which leftovers return](leftovers-that-were-met.md)
 - [Whose change was it, when the watcher is lost too](a-lost-machine.md)
 - [Results and journals of earlier releases](answer-levels.md)
 - [Going back to a call](back-to-a-call.md)
@@ -131,6 +132,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Tests and releases
 
+- [The simulator's excuses](simulators-excuses.md)
 - [Attempts to break the rules of 0.4.0](attempts-to-break-the-rules.md)
 - [The black-box suite](black-box-suite.md)
 - [CI's time, and tests that could not fail](ci-time.md)
