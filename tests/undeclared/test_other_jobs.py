@@ -12,34 +12,48 @@ from tessel import WriteDir, barrier, task, untracked
 
 member, gates = sys.argv[1], untracked(Path("../gates").resolve())
 
-def meet(turn):
-    (gates / f"{turn}-{member}").touch()
+def await_all(turn):
     while len(list(gates.glob(f"{turn}-*"))) < 3 and not (gates / "ended").exists():
-        time.sleep(0.001)
+        time.sleep(0.002)
+
+def together(turn, function, *args):
+    (gates / f"ready{turn}-{member}").touch()
+    await_all(f"ready{turn}")
+    function(turn, *args)
+    (gates / f"{turn}-{member}").touch()
+    barrier()
 
 @task
-def add_row(year):
+def add_row(turn, year):
     with open("table", "a") as table:
         print(member, year, file=table)
-    meet(f"row{year}")
+    await_all(turn)
 
 @task
-def commit(year):
+def commit(turn, year):
     with contextlib.closing(sqlite3.connect("data/db", timeout=60)) as database, database:
         database.execute("insert into results values (?, ?)", (member, year))
-    meet(f"commit{year}")
+    await_all(turn)
 
 @task
-def save(folder: WriteDir):
+def claim(turn, year):
+    with contextlib.suppress(FileExistsError):
+        os.mkdir(f"year{year}")
+        Path(f"year{year}", member).touch()
+    await_all(turn)
+
+@task
+def save(turn, folder: WriteDir):
     folder.mkdir(exist_ok=True)
     (folder / member).touch()
-    meet("folder")
+    await_all(turn)
 
 with contextlib.ExitStack() as ending:
     ending.callback((gates / "ended").touch)
-    for year in range(10):
-        add_row(year), barrier(), commit(year), barrier()
-    save(Path("results")), barrier()
+    for year in range(4):
+        for function in add_row, commit, claim:
+            together(f"{function.__name__}{year}", function, year)
+    together("folder", save, Path("results"))
 """
 
 
@@ -52,9 +66,10 @@ def test_no_job_loses_anothers_rows_or_files(cluster, tmp_path):
         runs = [stack.enter_context(cluster.runner.start(work, args=[each])) for each in "abc"]
         for run in runs:
             assert run.wait() == 0, str(run)
-    rows = [(member, year) for member in "abc" for year in range(10)]
+    rows = [(member, year) for member in "abc" for year in range(4)]
     header, *lines = (work / "table").read_text().splitlines()
     assert (header, sorted(lines)) == ("header", [f"{member} {year}" for member, year in rows])
     with closing(sqlite3.connect(work / "data/db")) as database:
         assert sorted(database.execute("select * from results")) == rows
+    assert len([*work.glob("year*/*")]) == 4
     assert sorted(path.name for path in work.glob("results/*")) == [*"abc"]
