@@ -6,4 +6,7 @@
 
 **Cause.** `note_unseen_senders` in `intercept/children.c` takes any such limit for a possible sender of any signal.
 
-**Open.**
+**Fix.** Neither a limit nor a terminal can send `SIGTERM`, `SIGUSR1` or `SIGUSR2`, so those void the attempt all the same. The others are still
+only doubted, which is listed as `limited_program_killed_thrice`.
+
+**Test.** `test_a_program_that_is_killed_again_and_again_is_never_believed`, in `tests/promises/test_programs_troubles.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** `intercept/children.c` has no hook for `wait`, and `interrupts.c` sees only handlers, in programs that load it.
 
-**Open.**
+**Fix.** Hooks for `wait`, `sigwait`, `sigwaitinfo` and `sigtimedwait`. A static program's handler and `signalfd` are still unseen, and are listed.
+
+**Test.** The cases `awaited` and `forked` in `tests/promises/test_programs_troubles.py`.

@@ -171,9 +171,11 @@ def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path, source):
     assert outcome.stdout == "again\n", str(outcome)
 
 
-def test_a_program_that_is_killed_again_and_again_is_never_believed(cluster, tmp_path):
+@pytest.mark.parametrize("limit", ["", "ulimit -t 600; "], ids=["free", "limited"])
+def test_a_program_that_is_killed_again_and_again_is_never_believed(limit, cluster, tmp_path):
     (marks := tmp_path / "marks").mkdir()
     source = SWALLOWED.replace("not os.listdir(marks)", "len(os.listdir(marks)) < 4")
+    source = source.replace("sh -c", f"{limit}sh -c")
     write_files(tmp_path / "work", {"script.py": HEADER + source})
     killed = set()
     with cluster.runner.start(tmp_path / "work", args=[marks]) as script:
@@ -181,7 +183,7 @@ def test_a_program_that_is_killed_again_and_again_is_never_believed(cluster, tmp
             script.wait_for(lambda: set(os.listdir(marks)) - killed, "the program")
             (program,) = set(os.listdir(marks)) - killed
             killed.add(program)
-            os.kill(int(program), signal.SIGKILL)
+            os.kill(int(program), signal.SIGTERM if limit else signal.SIGKILL)
         outcome = script.finish()
     assert outcome.stdout == "again\n", str(outcome)
 
