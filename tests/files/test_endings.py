@@ -97,6 +97,14 @@ def test_a_kill_at_the_end_leaves_a_job_that_resumes_or_refuses(moment, runner, 
     assert not stores_of(work)
 
 
+def discard_lost_job(cluster, work, env=None):
+    """Its command is refused until then, since the nodes hold its results."""
+    refused = cluster.runner.run(work, env=env)
+    assert refused.status == 1 and "lost the records" in refused.stderr, str(refused)
+    [job] = wait_until(lambda: cluster.status()["jobs"], "the head to list the job")
+    tessel("discard", "--cluster", cluster.folder, "--any-user", job["id"])
+
+
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_a_job_that_the_only_head_has_lost_starts_from_its_originals(disk, work, tmp_path):
     with running_cluster(tmp_path / "cluster", slots=1) as cluster:
@@ -110,6 +118,7 @@ def test_a_job_that_the_only_head_has_lost_starts_from_its_originals(disk, work,
         if disk == "old":
             shutil.copytree(tmp_path / "old", records)
         cluster.up()
+        discard_lost_job(cluster, work)
         outcome = cluster.runner.run(work)
     assert (outcome.status, outcome.files["balance"][1]) == (0, b"0++"), str(outcome)
 
@@ -173,6 +182,7 @@ def test_rows_of_a_lost_job_give_way_to_those_of_its_next_run(tmp_path):
         cluster.down()
         shutil.rmtree(records)
         cluster.up()
+        discard_lost_job(cluster, work)
         second = cluster.runner.run(work)
     old, new = (outcome.files["rows"][1].split() for outcome in (first, second))
     assert len(old) == len(new) == 2 and set(old).isdisjoint(new), str(second)

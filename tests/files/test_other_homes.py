@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from tests.files.test_endings import SOURCE
+from tests.files.test_endings import SOURCE, discard_lost_job
 from tests.files.test_second_runs import Study
 from tests.support.clusters import running_cluster
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
@@ -50,6 +50,7 @@ def test_after_the_only_head_has_lost_the_job(work, tmp_path):
         cluster.down()
         shutil.rmtree(records)
         cluster.up()
+        discard_lost_job(cluster, work, {"TESSEL_HOME": str(work.parent / "two")})
         assert run(cluster.runner, work, "two") == (0, "0++", False)
 
 

@@ -105,7 +105,7 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
         else:
             ask_any_head(Cluster(directory), CancelJob(job.id, job.epoch, discard=True))
         storage.discard(job.id)
-        if not job.is_foreign:
+        if not job.is_foreign and job.state != "unknown":  # A lost one is still to be undone.
             try:
                 converting.give_up(job.folder, job.name, job.id, print_notice)
                 if job.folder:
