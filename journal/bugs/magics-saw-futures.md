@@ -8,3 +8,5 @@
   memory.
 - **Cost:** Such a line waits for all that those globals hold. A future that it reaches otherwise, as a function's result, is still unseen.
 - **Test:** `tests/insight/test_notebook_magics.py`.
+- **Since:** The first form synced every name and word, so a failed result raised in cells that did not use it
+  (`failed_result_blocks_other_cells`). Only globals that the code reads count now.

@@ -34,6 +34,17 @@ def test_autoreload(tmp_path):
     with kernel(tmp_path) as notebook:
         notebook.run(f"%load_ext autoreload\n%autoreload 2\n{TASK}")
         notebook.run("import helpers")
+        assert notebook.run(f"{RESULTS}helpers.count(results)").result == "2"
         module.write_text(HELPER + " + 10")
         os.utime(module, (later := module.stat().st_mtime + 5, later))
         assert notebook.run(f"{RESULTS}helpers.count(results)").result == "12"
+
+
+def test_a_failed_result_is_synced_only_for_code_that_reads_it(tmp_path):
+    (tmp_path / "other.py").write_text("results = 3\nprint(results)")
+    with kernel(tmp_path) as notebook:
+        notebook.run(TASK)
+        assert notebook.finish(notebook.start("results = [run(None)]")).error == "TypeError"
+        notebook.run("import dataclasses\n@dataclasses.dataclass\nclass Study:\n    results: int")
+        assert notebook.run("!echo results/{1 + 1}").stdout.strip() == "results/2"
+        assert notebook.run("%run other.py\n%run -i other.py").stdout == "3\n3\n"

@@ -38,7 +38,7 @@ def report(*_):
 
 def send(frame, event, _):
     global left
-    if event == "call" and (left := left - 1) == 0:
+    if event in ("call", "c_return") and (left := left - 1) == 0:
         sys.setprofile(None)
         sys.call_tracing(signal.raise_signal, (signal.SIGALRM,))
 
@@ -46,8 +46,9 @@ signal.signal(signal.SIGALRM, report)
 assert signal.getsignal(signal.SIGALRM) is report
 seen = []
 for left in range(1, 61):
+    step(state, "log")
     sys.setprofile(send)
-    step(state, "log"), step(state, "log")
+    step(state, "log")
     tessel.sync([state, "log"])
 print(len(seen), state, Path("log").read_text())
 """
@@ -106,3 +107,25 @@ time.sleep(60)
 """
     outcome = run(cluster, tmp_path, lines)
     assert (outcome.status, outcome.stdout) == (99, "handled\n"), str(outcome)
+
+
+def test_a_timers_handler_loses_no_update(cluster, tmp_path):
+    lines = """
+@tessel.task
+def count(state: tessel.ReadWrite[dict]):
+    state["year"] += 1
+
+def report(*_):
+    state["year"]
+    signal.setitimer(signal.ITIMER_REAL, pause)
+
+pause = 0.005
+signal.signal(signal.SIGALRM, report)
+report()
+for _ in range(5000):
+    count(state)
+signal.setitimer(signal.ITIMER_REAL, pause := 0)
+print(state)
+"""
+    outcome = run(cluster, tmp_path, lines)
+    assert outcome.stdout == "{'year': 5000}\n", str(outcome)

@@ -6,6 +6,7 @@ braces compile for themselves. Its functions get the gate, and its other lines g
 
 import ast
 import copy
+import dis
 import gc
 import re
 import sys
@@ -18,6 +19,8 @@ from tessel.cpython import native
 from tessel.paths.hooks import listen, watched
 from tessel.usercode.gating import gate, loader, originals, sources
 from tessel.values.modules import is_tessel_file
+
+_LOADS = "LOAD_NAME", "LOAD_GLOBAL"
 
 
 def gate_earlier_functions(names: dict[str, Any]) -> None:
@@ -48,8 +51,9 @@ def watch(shell: Any) -> None:
         is_ipythons = str(caller.f_globals.get("__name__")).startswith("IPython.")
         if source and (is_ipythons or not code.co_filename.startswith("<")):
             _gate_inner(code, source)
-        with watched():
-            sync({name for each in sources.nested_code(code) for name in each.co_names})
+        if vars(sys.modules["__main__"]) is names:  # A plain `%run` has other globals.
+            with watched():
+                sync(_globals_read(code))
 
     def sync(used: set[str]) -> None:
         for name in sorted(used & names.keys()):
@@ -57,12 +61,24 @@ def watch(shell: Any) -> None:
 
     def expand_values(line: str, depth: int = 0, *args: Any, **kwargs: Any) -> Any:
         """It works on a copy of the names, so they must be synced first."""
-        if "{" in line or "$" in line:
-            sync(set(re.findall(r"\w+", line)))
+        for field in re.findall(r"\{.*?\}|\$\w+", line):
+            sync(set(re.findall(r"(?<![.\w])\w+", field)))
         return expand(line, depth + 1, *args, **kwargs)
 
     shell.var_expand = expand_values
     listen({"compile": on_compile, "exec": on_exec})
+
+
+def _globals_read(code: CodeType) -> set[str]:
+    """Leave out those that the code assigns before it can read them."""
+    read, assigned, is_straight = set[str](), set[str](), True
+    for step in dis.get_instructions(code):
+        is_straight &= step.opcode not in dis.hasjrel
+        if step.opname == "STORE_NAME" and is_straight and step.argval not in read:
+            assigned.add(step.argval)
+        read.update([step.argval] if step.opname in _LOADS else ())
+    steps = (step for each in sources.nested_code(code) for step in dis.get_instructions(each))
+    return {step.argval for step in steps if step.opname in _LOADS} - assigned
 
 
 def _gate_inner(code: CodeType, source: Any) -> None:
