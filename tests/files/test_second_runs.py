@@ -378,7 +378,8 @@ def test_a_new_look_before_an_update_sees_the_original(study):
 def test_a_later_stage_alone_is_not_applied_twice(study):
     study.fail('roll("m", 0); model("m")')
     study.run('model("m")')
-    assert study.files() == AFTER_MODEL | {"m/year0": ""}
+    assert study.files() == AFTER_MODEL
+    assert [path.read_text() for path in study.work.parent.rglob("year0")] == [""]  # It is saved.
 
 
 def test_another_task_builds_on_what_the_last_run_left(study):

@@ -267,9 +267,6 @@ class Files:
         self._ahead.release(settled, failed)
         for ticket, site, note in notes:
             for kind, subject in marshal.loads(note):
-                if kind == "connected":
-                    self._disk.run.saw_connection()
-                    continue
                 if kind == "server":
                     self._gifts.note_server(site, subject)
                     continue
