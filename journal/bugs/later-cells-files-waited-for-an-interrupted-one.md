@@ -1,6 +1,6 @@
 # Later cells' files waited for an interrupted cell, and `keep` took a kernel's away
 
-- **Found by** a model-run tester: a review of the fix for notebooks' files.
+- **Found by** a model-run tester: `cells_after_interrupt_lose_files`, `keep_removes_second_kernels_file`.
 - **Showed:** After an interrupt, a finished cell's files never appeared, and a shutdown lost them. After two killed kernels,
   `TESSEL_RESUME=keep` moved the second one's file away.
 - **Cause:** A cell's end published only up to the first unfinished task. A kernel that had looked for an earlier one's files passed for a
