@@ -10,6 +10,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 - [What a call costs the script](call-cost.md)
 - [What the general rules cost together](cost-of-the-general-rules.md)
+- [What the fixes of lost data cost](cost-of-failing-safe.md)
 - [Costs that crept in with 0.3.0](costs-that-crept-in.md)
 - [The main job, the target, and why this design](design.md)
 - [Moving to the packages of the design](layout.md)
