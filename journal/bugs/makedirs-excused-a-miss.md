@@ -7,3 +7,4 @@
 - **Fix.** Python's stack says which looks are on the way to making a folder. All others count.
 - **Cost.** Tasks that test for a shared parent and then make it run again, until one has made it.
 - **Test.** `a-folder-is-missed-before-it-is-made-sure-of` in `tests/undeclared/cases/dependence.txt`.
+- **Also found by** a model-run tester (`failed_creation_is_unchecked`).
