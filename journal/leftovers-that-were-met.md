@@ -24,3 +24,6 @@ the same part under another name, and only the names told those apart.
 - **That an unedited resume may ask whenever it misses undone work.** Each run misses its own checkpoint, and a fast resume writes none.
 - **That a file which the stopped run had missed is such a checkpoint.** `touch` and `shutil.copy` miss their targets too. Now only
   the looks that both runs made are left out.
+- **That any listing is a miss once a cache has been filled.** A model-run tester's `first_use_of_cache_makes_resume_ask` and
+  `crash_report_makes_resume_ask` were refused after a plain stop. A listing now counts only after an untracked change, and only of a
+  folder in which the run made nothing.

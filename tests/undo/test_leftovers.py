@@ -145,10 +145,10 @@ def test_what_the_user_has_removed_does_not_return_from_an_older_run(project, ag
     assert names(project, "out") == ["z"]
 
 
-@pytest.mark.parametrize("folder", ["data", "."])
-def test_work_that_an_untracked_download_hides_is_asked_about(project, folder):
+@pytest.mark.parametrize(("folder", "log"), [("data", "log"), (".", "../log")])
+def test_work_that_an_untracked_download_hides_is_asked_about(project, folder, log):
     project.write(f"""
-        Path("log").write_text("begun")
+        Path("{log}").write_text("begun")
         if not (archive := Path(os.environ["CONTROL"], "archive")).exists():
             archive.write_text("packed")
             os.makedirs("{folder}", exist_ok=True); Path("{folder}/a.txt").touch()
@@ -157,6 +157,20 @@ def test_work_that_an_untracked_download_hides_is_asked_about(project, folder):
     project.stop()
     assert "a.txt" in project.refusal()
     assert project.run("--keep").stdout == "1\n"
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        'run.is_resumed or Path(os.environ["CONTROL"], "fonts").write_text("cached")\n'
+        'Path(f"log{os.getpid()}").write_text("begun")',
+        'run.is_resumed or Path("crash").write_text("report")',
+    ],
+)
+def test_a_listing_beside_a_stopped_runs_log_is_no_missed_work(project, lines):
+    project.write(lines + "; stop(); os.listdir()")
+    project.stop()
+    assert "looked for" not in project.run().stderr
 
 
 def test_a_checkpoint_that_is_not_needed_again_is_no_missed_work(project):

@@ -86,9 +86,9 @@ class Footprint:
         return [p for p in self.undone.keys() - redone if p in self._seen or would_show(p)]
 
     def forget_looks_of(self, maker: "Footprint") -> None:
-        """Leave out those that the undone run made too, before its files were there."""
+        """Leave out those that the undone run made too, and listings, which meet any file."""
         self._seen -= maker._seen
-        self._listed -= maker._listed - maker._listed_late
+        self._listed.clear()
 
     def _would_list(self, path: str) -> bool:
         folder = os.path.dirname(path)

@@ -142,16 +142,15 @@ def skipped_work(run: LoggedRun, tessels: Collection[str]) -> tuple[LoggedRun, l
     """
     for earlier in (each for each in undone_before(run) if not may_differ_from(each)):
         footprint = Footprint([run], plan := plans.load(earlier))
-        again = (redone := footprint.redone()) | footprint.perhaps_redone()
+        again = footprint.redone() | footprint.perhaps_redone()
         unrepeated = _not_undone(earlier) - _not_undone(run)
         unrepeated = {path for path in unrepeated if not files.is_within(path, tessels)}
-        sizes = [status.st_size for status in map(files.status_of, unrepeated) if status]
-        if not sizes:
+        if not any(map(files.exists, unrepeated)):
             if again:
                 continue
             footprint.forget_looks_of(Footprint([earlier], plan))
-        if missed := set(footprint.missed(set() if any(sizes) else again)) - redone:
-            return earlier, list(missed)
+        if missed := footprint.missed(again):
+            return earlier, missed
     return None
 
 
