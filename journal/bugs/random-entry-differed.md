@@ -14,3 +14,6 @@ a dataset draws some, so plain loaders would travel with each call.
 differs is not refused, since it cannot be told from a handle.
 
 **Test.** The last three cases of `tests/residue/cases/fills.txt`.
+
+**Wrong guess.** Arrays inside libraries' objects, and tuples of numbers, counted at first. A model-run tester's `cached_fit_keeps_its_timings`
+showed that this refused a cached `GridSearchCV`, and `return mean, elapsed`. Neither counts now, so a random frame passes too.

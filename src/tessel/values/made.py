@@ -10,12 +10,12 @@ from tessel.values import (
     codec,
     hooks,
     kept_nans,  # noqa: F401  It sets a hook.
-    members,
     properties,
     sources,
 )
 from tessel.values.marks import Ref
 from tessel.values.nodes import ATOMS
+from tessel.values.parts import parts
 from tessel.values.residue import Made
 
 
@@ -48,13 +48,14 @@ def digest(value: Any) -> int | None:
 def digest_of_numbers(value: Any) -> int:
     """Digest the arrays and lists of numbers in a value, or a lone float. 0 is unknown.
 
-    Unlike a handle, an id or a time beside them, those may not differ between two fills.
+    Unlike a handle, an id or a time beside them, those may not differ between two fills. A library's
+    objects are not looked into, since a fit keeps arrays of its timings.
     """
     if type(value) in ATOMS and not isinstance(value, float | complex):
         return 0
     found = [value] * (type(value) is not np.ndarray)
     with contextlib.suppress(Exception):  # A cache may well keep an open file.
-        found += members.mutable_objects([value], _refuse_pending)
+        found += parts(value)[0]
         return codec.fingerprint(sorted(map(codec.fingerprint, filter(_is_numbers, found))))
     return 0
 
@@ -62,7 +63,7 @@ def digest_of_numbers(value: Any) -> int:
 def _is_numbers(item: Any) -> bool:
     if type(item) is np.ndarray:  # A long double has unused bytes.
         return item.dtype.kind in "biufc" and item.dtype.char not in "gG"
-    if type(item) is list or type(item) is tuple:
+    if type(item) is list:
         return all(issubclass(cls, int | float | np.number) for cls in set(map(type, item)))
     return issubclass(type(item), float | complex | np.inexact)
 
