@@ -48,8 +48,8 @@ def digest(value: Any) -> int | None:
 def digest_of_numbers(value: Any) -> int:
     """Digest the arrays and lists of numbers in a value, or a lone float. 0 is unknown.
 
-    Unlike a handle, an id or a time beside them, those may not differ between two fills. A library's
-    objects are not looked into, since a fit keeps arrays of its timings.
+    Unlike a handle, an id or a time beside them, those may not differ between two fills. A
+    library's objects are not looked into, since a fit keeps arrays of its timings.
     """
     if type(value) in ATOMS and not isinstance(value, float | complex):
         return 0
