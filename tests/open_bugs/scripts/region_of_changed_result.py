@@ -3,8 +3,9 @@
 #: Shows: also holds
 
 import numpy as np
-import tessel
 import xarray as xr
+
+import tessel
 from tessel import ReadWrite, task
 
 
