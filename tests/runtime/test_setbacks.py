@@ -3,8 +3,10 @@
 import asyncio
 import threading
 from concurrent.futures import Future
+from types import SimpleNamespace
 
 from tessel.core.attempts import Unit
+from tessel.core.hosts import Host
 from tessel.core.setbacks import Setbacks
 from tessel.store.stalls import Stalls
 
@@ -31,6 +33,15 @@ def test_progress_or_a_calm_starts_the_count_again():
         setbacks.note(0, 0, executed=0)
         setbacks.note(100, sent_at, executed)
         assert not setbacks.are_hopeless([])
+
+
+def test_a_nodes_longest_pause_is_no_calm(monkeypatch):
+    monkeypatch.setattr("tessel.core.setbacks.STUCK_SECONDS", 4.0)
+    setbacks, host = Setbacks(), SimpleNamespace(benched_until=0.0, strikes=0)
+    while (now := host.benched_until) < 30:
+        setbacks.note(now, now, executed=0)
+        Host.bench(host, now)
+    assert setbacks.are_hopeless([])
 
 
 def test_a_member_does_nothing_else_while_its_disk_has_stalled():

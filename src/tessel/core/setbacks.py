@@ -9,6 +9,7 @@ MAX_KILLS = 8
 #: Other kills are never its error. After so many in a row with nothing else going on, a job stops.
 MAX_FUTILE_KILLS = 32
 STUCK_SECONDS = 60.0
+_CALM_SECONDS = 30.0  # Well over the longest pause that a setback earns a node.
 _GRACE_SECONDS = 10.0
 
 
@@ -22,7 +23,7 @@ class Setbacks:
 
     def note(self, now: float, sent_at: float, executed: int) -> None:
         """An attempt that was sent then has come back. `executed` counts the tasks done."""
-        if executed != self._executed or sent_at - self._last > STUCK_SECONDS / 2:
+        if executed != self._executed or sent_at - self._last > _CALM_SECONDS:
             self._first, self._longest = now, 0.0
         self._last, self._executed = now, executed
         self._longest = max(self._longest, now - sent_at)
