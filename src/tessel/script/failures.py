@@ -22,7 +22,7 @@ from tessel.protocol.script import Report
 from tessel.usercode.catchers import TooLateToCatch
 from tessel.usercode.gating import loader
 from tessel.usercode.sites import Sites, Split
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import TaskMisuse, Unfit
 from tessel.values.report import read_report
 
 _ADVICE = (
@@ -195,7 +195,7 @@ class Failures:
     def is_misuse(self, ticket: int) -> bool:
         report = self._reports.get(ticket)
         failure = read_report(report.data).failure if report and report.data else None
-        return bool(failure and failure.type_name == TaskMisuse.__name__)
+        return bool(failure and failure.type_name in (TaskMisuse.__name__, Unfit.__name__))
 
     def earliest_unseen(self) -> Report | None:
         with self._lock:

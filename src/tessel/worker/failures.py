@@ -8,7 +8,7 @@ from typing import Any
 from tessel.protocol.reports import Failure
 from tessel.protocol.template import OUTSIDE_SIGNALS
 from tessel.values import reducers
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit
 from tessel.values.modules import is_tessel_file
 
 _KILLED_STATUSES = [status for number in OUTSIDE_SIGNALS for status in (-number, 128 + number)]
@@ -25,9 +25,9 @@ def is_of_killed_program(error: BaseException | None) -> bool:
     return False
 
 
-def as_fatal(error: BaseException) -> TaskMisuse:
+def as_fatal(error: BaseException) -> Unfit:
     """Return what stands for an error that a line-by-line run would not have met."""
-    fatal = TaskMisuse(
+    fatal = Unfit(
         f"{traceback.format_exception_only(error)[0].strip()}\nTessel met that as it prepared the"
         " call or took its results, so no handler may take it for the task's error. If the same"
         " command meets it again, call the function without @task"
