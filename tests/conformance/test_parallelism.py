@@ -265,6 +265,51 @@ SCRIPTS = {
             add(total, n)
         assert sync(total) == [0, 1]
     """,
+    "accumulate-in-every-plain-way": """
+        def timed(function):
+            @functools.wraps(function)
+            def wrapper(*args, **kwargs):
+                result = function(*args, **kwargs)
+                return result
+            return wrapper
+        def helper(total, x):
+            total += x
+            return total
+        @dataclasses.dataclass
+        class Statistics:
+            count: int = 0
+            names: list = dataclasses.field(default_factory=list)
+        @task
+        @timed
+        def add(
+            n, total: Accumulate, table: Accumulate, counts: Accumulate, statistics: Accumulate,
+            named: dict[str, Accumulate], several: list[Accumulate], spare: Accumulate = None,
+        ):
+            meet(n)
+            try:
+                total = helper(total, n)
+                np.maximum(total, n, out=total)
+            except ValueError as error:
+                return error
+            with open(os.devnull) as file:
+                table["sum"][n] += len(file.read())
+            rows = table["rows"]
+            rows.append([n])
+            counts.update(str(n))
+            counts[n, "a"] += 1
+            statistics.count += 1
+            statistics.names.append(n)
+            named["tas"] += n
+            for index, each in enumerate(several):
+                each += index
+            if spare is not None:
+                spare += 1
+        sums = np.zeros(2), {"sum": np.zeros(2), "rows": []}, collections.Counter(), Statistics()
+        sums += {"tas": np.zeros(1)}, [np.zeros(1), np.zeros(1)]
+        for n in 0, 1:
+            add(n, *sums)
+        barrier()
+    """,
     "logs-caches-and-generators": """
         import logging
         @functools.cache

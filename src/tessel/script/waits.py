@@ -276,8 +276,6 @@ class Waiter:
                         if future._tessel_version:
                             self.objects.adopt(future)
                     cells = self.objects.cells_behind([*pending, *objects])
-                    for cell in cells:
-                        self.submitter.replays.mend(cell, ticket)
                     self._update_cells(cells, partial=True)
                 self._failures.note_timely(ticket)
             raise

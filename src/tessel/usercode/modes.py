@@ -69,6 +69,9 @@ class Use(NamedTuple):
     mode: Mode
     depth: int
 
+    def widened(self) -> "Use":
+        return self._replace(mode=Mode.READ_WRITE)
+
 
 class Shape:
     """What all calls with the same count of positional arguments and the same keywords share."""
@@ -107,9 +110,16 @@ class Shape:
 
     def widened(self, uses: Iterable[Use]) -> "Shape":
         """Return the shape of a call in which these arguments are `ReadWrite`."""
-        shape, wider = copy.copy(self), [use._replace(mode=Mode.READ_WRITE) for use in uses]
-        shape.objects = [*{use.key: use for use in (*self.objects, *wider)}.values()]
+        return self.with_uses(use.widened() for use in uses)
+
+    def with_uses(self, uses: Iterable[Use]) -> "Shape":
+        shape = copy.copy(self)
+        shape.objects = [*{use.key: use for use in (*self.objects, *uses)}.values()]
         return shape
+
+    def whole_of(self, key: int | str) -> int | str:
+        """Return the key of the tuple of which this is an item, or else the same."""
+        return next((whole for whole in self.tuples if str(key).startswith(f"{whole}[")), key)
 
     def add(self, use: Use) -> None:
         (self.paths if use.mode.is_path else self.objects).append(use)

@@ -23,6 +23,7 @@ from tessel.usercode.gating import sources
 from tessel.usercode.gating.syntax import statements, walk
 from tessel.values import arrays, builtin
 from tessel.values.errors import TaskMisuse
+from tessel.values.modules import is_user_module
 from tessel.values.nodes import ATOMS
 from tessel.values.recorder import may_take_over
 
@@ -114,9 +115,18 @@ def _sources(nodes: list[ast.AST], operands: list[ast.expr]) -> set[str]:
 
 
 def leads_to_taking_over(names: set[str], values: Mapping[str, Any]) -> bool:
-    """Say whether one of these names is of a library whose objects take operators over."""
-    for value in (values[name] for name in names if name in values):
+    """Say whether one of these names is of a library whose objects take operators over.
+
+    A function of the user's stands for the names in what it returns.
+    """
+    found = [(values[name], names) for name in names if name in values]
+    for value, names in found:  # The list grows as it is read.
         cls = native.real_type(value)
+        if cls is FunctionType or (cls is ModuleType and is_user_module(value)):
+            inner = names if cls is ModuleType else _names_in_result(value.__code__)
+            scope = vars(value) if cls is ModuleType else value.__globals__
+            more = (scope[name] for name in inner if name in scope)
+            found += [(new, inner) for new in more if not any(new is old for old, _ in found)]
         if cls is ModuleType:
             homes = [value.__name__, *(f"{value.__name__}.{name}" for name in names)]
         else:
@@ -127,12 +137,15 @@ def leads_to_taking_over(names: set[str], values: Mapping[str, Any]) -> bool:
 
 
 def may_return_one_that_takes_over(function: Any) -> bool:
-    definition = (
-        sources.definition_of(function.__code__) if type(function) is FunctionType else None
+    return type(function) is FunctionType and leads_to_taking_over(
+        _names_in_result(function.__code__), function.__globals__
     )
-    nodes = walk(definition) if definition else []
-    results = [node.value for node in nodes if isinstance(node, ast.Return) and node.value]
-    return bool(results) and leads_to_taking_over(_sources(nodes, results), function.__globals__)
+
+
+@sources.of_text
+def _names_in_result(code: CodeType) -> set[str]:
+    nodes = walk(definition) if (definition := sources.definition_of(code)) else []
+    return _sources(nodes, [n.value for n in nodes if isinstance(n, ast.Return) and n.value])
 
 
 def is_named_in_result(code: CodeType, parameter: str) -> bool:

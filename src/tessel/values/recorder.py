@@ -3,44 +3,52 @@
 The task gets a *handle* in place of the accumulator. Indexing a handle, or taking an attribute of
 it, gives another one; updating a handle logs the operation and a snapshot of each operand. Replay
 does those same operations, so it gives the same bits. Anything that needs the accumulator's value
-is an error, and so is a handle that no update ever used, since the task can only have looked at it.
+is an error; `usercode.declared.sums` keeps such tasks away. If the task knows the accumulator's
+form, it first tries each update on a *shadow*, which has that form and no contents.
 
 An accumulator may keep an operand, as `append` does, and the task may go on changing it. So each
 mutable operand has a *slot*, which is one object at replay, and is brought up to date in place at
 each later use and at the end of the task.
 """
 
+import ast
+import builtins
 import contextlib
-import dis
+import functools
 import io
 import itertools
 import marshal
 import operator
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.lib.array_utils import byte_bounds
 
 from tessel.protocol.work import SHEAF_BYTES
-from tessel.values import arrays, codec, hooks, immutables
+from tessel.values import arithmetic, arrays, codec, hooks, immutables
 from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
-from tessel.values.errors import TaskMisuse, misuse
-from tessel.values.members import mutable_objects
-from tessel.values.modules import by_class
+from tessel.values.errors import CannotTravel, TaskMisuse, misuse, unfit
+from tessel.values.members import mutable_objects, stop_at_pending
+from tessel.values.modules import by_class, is_user_class
+from tessel.values.nodes import ATOMS
 from tessel.values.outlines import is_same, outline
 from tessel.values.process import float_error_state
 from tessel.values.sheaves import Block, Sheaf
 
-_METHODS = {"append", "appendleft", "extend", "add", "update", "subtract", "insert", "setdefault"}
+METHODS = {"append", "appendleft", "extend", "add", "update", "subtract", "insert", "setdefault"}
 _IN_PLACE = "add sub mul truediv floordiv mod pow matmul and or xor lshift rshift".split()  # noqa: SIM905
 _LOOKS = """bool len iter reversed contains repr str format int float complex index hash eq ne lt le
     gt ge neg pos abs invert round array array_function reduce_ex copy deepcopy delitem""".split()  # noqa: SIM905
 _HANDLE, _VALUE = range(2)  # An operand is an atom, or a tuple that starts with one of these.
 USUAL_ERRORS: Any = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
-_POP_TOP = dis.opmap["POP_TOP"]
+_BY_IDENTITY: Any = object.__hash__
+_SELECTING = "getattr", "getitem"
+_GOING_THROUGH = "extend", "update", "subtract", "iadd", "ior"
+_LOOKING_UP = "getitem", "setdefault", "update", "subtract"
 
 #: An operation's name, its operands and its keyword operands. Step n makes handle n + 1.
 Step = tuple[str, list[Any], dict[str, Any]]
@@ -67,23 +75,34 @@ after_log: Callable[[int, list[Any] | None], None] = lambda number, reached: Non
 class Recording:
     """It holds no handle, so that its large operands need not wait for the collector."""
 
-    def __init__(self) -> None:
+    def __init__(self, shadow: object = None) -> None:
         self.offered: dict[int, Any] = {}  #: Objects that the accumulator may keep, by slot.
         self.taken_over_by = ""  #: The class of an operand that may make `+=` give a new object.
         self._error_state: Any = None
         self._errors = USUAL_ERRORS
         self._steps: list[Step] = []
         self._blocks: list[bytes] = []
-        self._unused: dict[int, str] = {}
+        self._settings = arithmetic.Watch()
+        self._shadows: dict[int, Any] = {} if shadow is None else {0: shadow}  # By handle.
+        self._keys: list[object] = []  # Those that a copy would not find.
         self._slots: dict[int, int] = {}  # By id.
         self._kept: list[Any] = []  # So that no id in `_slots` comes up again.
         self._logged: dict[int, tuple[list[Any], list[int | None], bytes]] = {}  # By id.
 
     def log(self, name: str, *operands: Any, **keywords: Any) -> "Handle":
+        method = self.method_of(operands[0]) if name == "call" else name
         if float_error_state() is not self._error_state:
             self._note_error_state()
+        if name not in _SELECTING and (changes := self._settings.changes(operands[-1])):
+            self._steps.append(("settings", [], changes))
+        if method in _GOING_THROUGH and len(operands) > 1 and _is_iterator(operands[1]):
+            operands = operands[0], list(operands[1]), *operands[2:]
+        if method in _LOOKING_UP and len(operands) > 1 and not self._shadows:
+            self._keys += _found_by_identity(operands[1])
         if name[1:] in _IN_PLACE and may_take_over(type(operands[1])):
             self.taken_over_by = type(operands[1]).__name__
+        if self._shadows:
+            self._shadows[len(self._steps) + 1] = self._try_out(name, operands, keywords)
         first = len(self._kept)
         encoded = {key: self._operand(value) for key, value in keywords.items()}
         self._steps.append((name, list(map(self._operand, operands)), encoded))
@@ -94,19 +113,28 @@ class Recording:
         return Handle(self, len(self._steps))
 
     def select(self, name: str, handle: "Handle", key: Any) -> "Handle":
-        part = self.log(name, handle, key)
-        self._unused[len(self._steps)] = f".{key}" if name == "getattr" else f"[{key!r}]"
-        return part
+        return self.log(name, handle, key)
 
-    def finish(self, shared: Iterable[int]) -> Log:
+    def method_of(self, callee: object) -> object:
+        number = _fields(callee)[1] if type(callee) is Handle else 0
+        return self._steps[number - 1][1][-1] if number else "__call__"
+
+    def finish(self, shared: Collection[int]) -> Log:
         """Return the log. `shared` has the slots of the offered objects that are others' too."""
         for group, slots, data in list(self._logged.values()):
             if not _is_joined(pieces := codec.encode(group, origin=immutables.running), data):
                 self._steps.append(("refresh", [self._value(group, slots, b"".join(pieces))], {}))
-        if self._unused:
-            raise _look(f"reads {next(iter(self._unused.values()))}")
+        for key in self._keys:
+            if self._slots.get(id(key)) in shared:
+                raise unfit(
+                    f"the task updates an Accumulate argument under a {type(key).__name__}, which"
+                    " as a key equals only itself. Use a name or a number, or declare it ReadWrite"
+                )
         # It is called again if the task's outputs cannot be stored.
         last: list[Step] = [("borrowed", sorted(shared), {})] if shared else []
+        if type(self._shadows.get(0)) is not np.ndarray and (views := _overlapping(self.offered)):
+            data = b"".join(codec.encode(list(views.values()), origin=immutables.running))
+            last.append(("views", [(_VALUE, list(views), data)], {}))
         steps = codec.dumps(self._steps + last)
         return Sheaf(steps, self._blocks) if self._blocks else steps
 
@@ -116,6 +144,18 @@ class Recording:
             self._errors = errors
             self._steps.append(("seterr", [], dict(errors)))
 
+    def _try_out(self, name: str, operands: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+        """Do an operation on the shadow, so that it raises what it will on the accumulator."""
+
+        def real(value: Any) -> Any:
+            return self._shadows[self._operand(value)[1]] if type(value) is Handle else value
+
+        given = list(map(real, operands))
+        if name == "iadd" and _are_alike(*given):
+            return given[0]
+        with np.errstate(all="ignore"):
+            return OPERATIONS[name](*given, **{key: real(each) for key, each in keywords.items()})
+
     def _operand(self, value: Any) -> Any:
         if is_flat((value,)):
             return value
@@ -123,10 +163,7 @@ class Recording:
             recording, number = _fields(value)
             if recording is not self:
                 raise _look("updates another with it")
-            self._unused.pop(number, None)
             return _HANDLE, number
-        if isinstance(value, Iterator):
-            value = list(value)
         simple = type(value) is np.ndarray and not value.dtype.hasobject
         inside = [value] if simple else mutable_objects([value])
         group = inside if inside and inside[0] is value else [value, *inside]
@@ -152,6 +189,17 @@ class Live(Recording):
     def __init__(self, target: object) -> None:
         super().__init__()
         self._parts = [target]  # By handle.
+        self._unused: dict[int, str] = {}  # The task can only have looked at these.
+
+    def select(self, name: str, handle: "Handle", key: Any) -> "Handle":
+        part = self.log(name, handle, key)
+        self._unused[len(self._steps)] = f".{key}" if name == "getattr" else f"[{key!r}]"
+        return part
+
+    def finish(self, shared: Collection[int]) -> Log:
+        if self._unused:
+            raise _look(f"reads {next(iter(self._unused.values()))}")
+        return b""
 
     def log(self, name: str, *operands: Any, **keywords: Any) -> "Handle":
         named = {key: self._real(value) for key, value in keywords.items()}
@@ -160,7 +208,10 @@ class Live(Recording):
         return Handle(self, len(self._steps))
 
     def _real(self, value: Any) -> Any:
-        return self._parts[self._operand(value)[1]] if type(value) is Handle else value
+        if type(value) is not Handle:
+            return value
+        self._unused.pop(number := self._operand(value)[1], None)
+        return self._parts[number]
 
 
 class Handle:
@@ -188,14 +239,12 @@ class Handle:
         _fields(self)[0].log("setitem", self, key, value)
 
     def __call__(self, *args: Any, **kwargs: Any) -> "Handle | None":
-        recording, number = _fields(self)
-        method = recording._steps[number - 1][1][-1] if number else "__call__"
-        if type(method) is not str or method not in _METHODS:
+        recording = _fields(self)[0]
+        method = recording.method_of(self)
+        if type(method) is not str or method not in METHODS:
             raise _look(f"calls its method {method}")
-        if method == "setdefault":
-            return recording.log("call", self, *args, **kwargs)
-        recording.log("call" if _result_is_dropped() else "call_for_nothing", self, *args, **kwargs)
-        return None
+        result = recording.log("call", self, *args, **kwargs)
+        return result if method == "setdefault" else None
 
     def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **kwargs: Any) -> Any:
         (target, *others) = kwargs.pop("out", inputs[:1] if method == "at" else [None])
@@ -207,17 +256,63 @@ class Handle:
         return _fields(target)[0].log("call", ufunc, *inputs, out=target, **kwargs)
 
 
-def start() -> Handle:
-    return Handle(Recording(), 0)
+def start(form: str = "") -> Handle:
+    return Handle(Recording(_maker_of_shadows(form)() if form else None), 0)
 
 
-def finish(handle: Handle, shared: Iterable[int] = ()) -> Log:
+@functools.lru_cache(maxsize=256)
+def _maker_of_shadows(text: str) -> Callable[[], Any]:
+    if isinstance(form := ast.literal_eval(text), str):
+        return getattr(builtins, form)  # type: ignore[no-any-return]
+    shape, dtype = form
+    return lambda: np.ndarray(shape, dtype, np.zeros(1, dtype), strides=[0] * len(shape))
+
+
+def is_plain_container(cls: type) -> bool:
+    """Say whether its methods do nothing but store or count their operands."""
+    return cls.__module__ in ("builtins", "collections", "array") and not is_user_class(cls)
+
+
+def is_found_by_identity(key: object) -> bool:
+    return any(True for _ in _found_by_identity(key))
+
+
+def _found_by_identity(key: Any) -> Iterator[object]:
+    """Yield the objects in a key, or in several, that equal only themselves."""
+    if (cls := type(key)) in ATOMS or cls is Handle or hooks.is_pending(key):
+        return
+    if issubclass(cls, tuple | list | dict | set | frozenset):
+        for part in () if ATOMS.issuperset(map(type, key)) else key:
+            yield from _found_by_identity(part) if type(part).__hash__ is not None else ()
+    elif cls.__hash__ is not None and not issubclass(cls, np.generic | slice):
+        with contextlib.suppress(CannotTravel):
+            inside = mutable_objects([key], stop_at_pending)
+            yield from (each for each in inside if type(each).__hash__ is _BY_IDENTITY)
+
+
+def _is_iterator(value: object) -> bool:
+    return issubclass(type(value), Iterator)
+
+
+def _are_alike(total: Any, term: Any) -> bool:
+    """Say whether one is sure to be added to the other."""
+    if type(total) is type(term) is np.ndarray:
+        return (term.dtype.kind, term.shape) == (total.dtype.kind, total.shape)
+    return type(total) is np.ndarray and total.dtype.kind == "f" and type(term) is float
+
+
+def _overlapping(operands: dict[int, Any]) -> dict[int, Any]:
+    """Return the arrays that may share memory with another."""
+    found, end, last = set[int](), 0, 0
+    views = (each for each in operands.items() if type(each[1]) is np.ndarray and each[1].size)
+    for (low, high), slot in sorted((byte_bounds(array), slot) for slot, array in views):
+        found.update((last, slot) if low < end else ())
+        end, last = max((end, last), (high, slot))
+    return {slot: operands[slot] for slot in sorted(found)}
+
+
+def finish(handle: Handle, shared: Collection[int] = ()) -> Log:
     return _fields(handle)[0].finish(shared)
-
-
-def cut_short(handle: Handle) -> None:
-    """Its task has raised, perhaps between `total.append` and the call. That was no look."""
-    _fields(handle)[0]._unused.clear()
 
 
 def note_returned(handle: Handle) -> None:
@@ -289,12 +384,20 @@ class _Replay:
     def run(self, number: int) -> dict[int, tuple[Any, object]]:
         """Return the operands that were borrowed, and the outlines that they had, by slot."""
         steps = self._steps
+        if steps and steps[-1][0] == "views":  # They are made together, and filled at each use.
+            self._operand(*steps.pop()[1])
         if steps and steps[-1][0] == "borrowed":
             self._unseen = set(steps.pop()[1])
         operand = self._operand
-        for name, operands, keywords in steps:
-            named = {key: operand(value) for key, value in keywords.items()}
-            self._handles.append(OPERATIONS[name](*map(operand, operands), **named))
+        with contextlib.ExitStack() as stack:
+            for name, operands, keywords in steps:
+                if name == "settings":
+                    self._handles.append(stack.enter_context(arithmetic.applied(keywords)))
+                    continue
+                if name == "call" and operands[0][0] == _HANDLE:
+                    _require_plain(operand(operands[0]))
+                named = {key: operand(value) for key, value in keywords.items()}
+                self._handles.append(OPERATIONS[name](*map(operand, operands), **named))
         may_reach_any = any(map(_has_code.__getitem__, map(type, self._handles)))
         after_log(number, None if may_reach_any else self._handles)
         return self._copies
@@ -322,6 +425,17 @@ class _Replay:
         return name[1:] in _IN_PLACE and type(self._handles[operands[0][1]]) is np.ndarray
 
 
+def _require_plain(method: Any) -> None:
+    """The script could not see this part's class, or else the call would be `ReadWrite`."""
+    cls, name = type(getattr(method, "__self__", method)), getattr(method, "__name__", "__call__")
+    home = next((base for base in cls.__mro__ if name in vars(base)), None)
+    if home is None or not is_plain_container(home):
+        raise unfit(
+            f"the task's update of an Accumulate argument runs {cls.__name__}.{name}, which cannot"
+            " be put off until after the task. Declare it ReadWrite"
+        )
+
+
 @ByClass
 def _has_code(cls: type) -> bool:
     """Say whether an operation on an instance may run code that changes other objects."""
@@ -346,18 +460,6 @@ def _look(action: str) -> TaskMisuse:
     )
 
 
-def _result_is_dropped() -> bool:
-    """Return whether the method call that is being logged is a statement of its own."""
-    frame = sys._getframe(2)
-    opcodes = frame.f_code.co_code[frame.f_lasti + 2 :: 2]
-    return opcodes.lstrip(b"\0")[0] == _POP_TOP  # Zeros are the call's inline cache.
-
-
-def _call_for_nothing(method: Callable[..., Any], /, *args: Any, **kwargs: Any) -> None:
-    if method(*args, **kwargs) is not None:
-        raise _look(f"uses what {method.__name__} returns")
-
-
 def _updating(name: str) -> Callable[[Handle, Any], Handle]:
     return lambda self, other: _fields(self)[0].log(name, self, other)
 
@@ -375,7 +477,6 @@ OPERATIONS: dict[str, Callable[..., Any]] = {
     "getitem": operator.getitem,
     "setitem": operator.setitem,
     "call": operator.call,
-    "call_for_nothing": _call_for_nothing,
     "seterr": np.seterr,
     "refresh": lambda value: None,
 }
