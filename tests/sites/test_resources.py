@@ -207,6 +207,29 @@ def test_each_call_sees_only_its_own_gpus(tmp_path):
     assert outcome.stdout == "4 5 7\n4 5 7\n'' 4,5,7\n", str(outcome)
 
 
+def test_an_import_sees_only_its_calls_gpus(tmp_path):
+    source = """
+    import runtime
+    @task(gpus=1)
+    def first(me):
+        meet(me, *"ab")
+        return runtime.first()
+    print(*sorted(sync([first(me) for me in "ab"])))
+    """
+    runtime = """
+    import os
+    kept = os.memfd_create("outside Python, as in a driver")
+    os.write(kept, os.environ["CUDA_VISIBLE_DEVICES"].encode())
+    def first():
+        return os.pread(kept, 1, 0).decode()
+    """
+    write(tmp_path / "work", source)
+    write_files(tmp_path, {"site-packages/runtime.py": runtime})
+    settings = {"CUDA_VISIBLE_DEVICES": "4,5", "PYTHONPATH": str(tmp_path / "site-packages")}
+    outcome = EMBEDDED.run(tmp_path / "work", env=FOUR | settings)
+    assert outcome.stdout == "4 5\n", str(outcome)
+
+
 def test_jobs_never_share_a_gpu(tmp_path, monkeypatch):
     source = """
     import json

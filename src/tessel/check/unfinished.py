@@ -20,7 +20,7 @@ def join_unfinished(options: RunOptions) -> None:
     job = transaction.job_of(os.getcwd(), title)
     if not (undo.is_open(job) or converting.may_concern(job, title)):
         return
-    if undo.is_running(job):
+    if undo.live_run(job):
         raise JobStopped(
             "this command is running in this folder already; wait for it, or use `tessel cancel`"
         )

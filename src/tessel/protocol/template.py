@@ -39,6 +39,7 @@ class Fork(Message):
 
     worker: int
     role: Role = None
+    devices: list[str] | None = None  #: All the GPUs that it is to see, from its first import on.
 
 
 class Kill(Message):

@@ -62,7 +62,7 @@ from tessel.undo.asides import PLACEHOLDER, is_placeholder, placeholder_for
 from tessel.undo.choices import Choice, Refused
 from tessel.undo.jobs import Job
 from tessel.undo.neighbours import updated_by
-from tessel.undo.opening import adopt, begin, discard, folder_of, is_open, is_running, reopen
+from tessel.undo.opening import adopt, begin, discard, folder_of, is_open, live_run, reopen
 from tessel.undo.running import Run
 from tessel.undo.steps import Unwritten
 
@@ -80,7 +80,7 @@ __all__ = [
     "folder_of",
     "is_open",
     "is_placeholder",
-    "is_running",
+    "live_run",
     "paused",
     "placeholder_for",
     "reopen",

@@ -121,9 +121,9 @@ def folder_of(job: Job) -> str | None:
     return index.folder if (index := finding.find(job)) else None
 
 
-def is_running(job: Job) -> bool:
+def live_run(job: Job) -> LoggedRun | None:
     run = index.standing() if (index := finding.find(job)) else None
-    return run is not None and survivors.is_alive(run)
+    return run if run and survivors.is_alive(run) else None
 
 
 def discard(job: Job, notify: Notify) -> None:

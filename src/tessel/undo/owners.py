@@ -9,9 +9,10 @@ from tessel.intercept import observer
 from tessel.system.renames import new_places
 from tessel.undo import opening
 from tessel.undo.choices import Notify, Refused
-from tessel.undo.jobs import Job
+from tessel.undo.jobs import Job, LoggedRun
 
 LEDGER = "ledger"  #: In a log's store: its job's id, and how long that one's ledger is known to be.
+RUN_OF = "job"  #: In a run's folder: the id of its job, unless it has none, as with `--sequential`.
 
 
 def owner_of(job: Job) -> str:
@@ -30,5 +31,12 @@ def discard_log(job: Job, job_id: str, notify: Notify, *, may_be_running: bool) 
         others = (Job(place, job.title) for place in filter(os.path.isdir, places))
         job = next((other for other in others if owner_of(other) == job_id), job)
     with opening.refusing():
-        if owner_of(job) in (job_id, "") and (may_be_running or not opening.is_running(job)):
+        if owner_of(job) not in (job_id, ""):
+            return
+        if not (run := opening.live_run(job)) or (may_be_running and _is_of(run, job_id)):
             opening.discard(job, notify)
+
+
+def _is_of(run: LoggedRun, job_id: str) -> bool:
+    note = Path(run.folder, RUN_OF)
+    return note.exists() and note.read_text() == job_id
