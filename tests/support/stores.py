@@ -21,11 +21,17 @@ def stores_of(folder):
     ]
 
 
-def kill_with_watcher(running):
-    """As a loss of power would, but that nothing unsynced is lost."""
+def watcher_of(running):
+    """Return a run's folder in its store, and its watcher's process."""
     maps = psutil.Process(running.pid).memory_maps()
     (run,) = {os.path.dirname(each.path) for each in maps if each.path.endswith("/alive")}
     (watcher,) = wait_until(lambda: survivors.holders(f"{run}/watch"), "the watcher")
+    return run, watcher
+
+
+def kill_with_watcher(running):
+    """As a loss of power would, but that nothing unsynced is lost."""
+    run, watcher = watcher_of(running)
     os.kill(watcher, signal.SIGKILL)
     wait_until(lambda: not survivors.is_held(f"{run}/watch"), "the watcher's end")
     running.kill()

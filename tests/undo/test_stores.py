@@ -159,7 +159,7 @@ def test_a_folder_may_be_renamed_before_its_run_is_sealed(project):
 def test_a_purged_original_that_was_set_aside_stops_the_run(project):
     project.write("run.set_aside(os.path.abspath('a')); Path('a').write_text('new')", a="old")
     project.stop()
-    (item,) = project.runs()[-1].glob("aside/**/work/*")
+    (item,) = project.runs()[-1].glob("aside/**/work/a")
     item.unlink()
     assert f"changed {project / 'a'}, and its original is missing" in project.refusal()
     project.run("--keep-path", "a")

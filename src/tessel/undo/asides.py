@@ -71,7 +71,8 @@ def log_unrecorded(run: LoggedRun) -> None:
 
 def put_back(run: LoggedRun) -> set[str]:
     """Do so after a run's end, as a change of that run. Return the paths that may have changed."""
-    items = {run.relocate(path): run.relocate(item) for path, item in run.noted(LIST)}
+    noted = {run.relocate(path): (path, item) for path, item in run.noted(LIST)}
+    items = {path: run.relocate(item) for path, (_, item) in noted.items()}
     back = {
         path: status
         for path, item in items.items()
@@ -81,7 +82,7 @@ def put_back(run: LoggedRun) -> set[str]:
     }
     if back:
         run.log.append(
-            Record(Kind.MOVED, items[path], status.st_ino, other=path, state=BEGUN)
+            Record(Kind.MOVED, noted[path][1], status.st_ino, other=noted[path][0], state=BEGUN)
             for path, status in back.items()
         )
     for path in back:

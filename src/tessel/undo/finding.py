@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from tessel.system import renames
 from tessel.system.removal import remove
-from tessel.undo import files, flags, looks, machines, seals, stores
+from tessel.undo import files, flags, looks, machines, seals, stores, survivors
 from tessel.undo.choices import AS_THEY_ARE, Choice, Refused
 from tessel.undo.jobs import Index, Job, LoggedRun
 from tessel.undo.records import DESTRUCTIVE, Kind, changed_paths
@@ -174,19 +174,26 @@ def _check_copy(job: Job, flag: flags.Flag) -> None:
 
 
 def _check_unflagged(job: Job) -> None:
-    """A plain copy has no flag. It is younger than a stopped job's end, and has all its files."""
+    """A plain copy has no flag. It has all of a stopped job's files, and is younger than those."""
     born_ns = machines.birth_of(job.directory) or os.lstat(job.directory).st_ctime_ns
     for folder in _stores(job, job.name.partition("-")[0], job.directory):
         run = seal = None
         with suppress(OSError, Refused):  # That job may be ending, or a later release's.
-            run = index.standing() if (index := Index.load(folder)) else None
-            seal = seals.load(run) if run else None
-        if not (run and seal and seal.ended_ns <= born_ns):
+            if (index := Index.load(folder)) and (run := index.standing()):
+                survivors.await_seal(run)
+                seal = seals.load(run)
+        if not (run and seal and _last_change_ns(run, seal) <= born_ns):
             continue
         if _has_updates_of(run, seal, job.directory) and job.identity not in run.noted(_NO_COPIES):
             raise _copied(job, run.index.directory, folder)
         with suppress(OSError):
             run.note(_NO_COPIES, job.identity)  # Its own job may come to leave the same files.
+
+
+def _last_change_ns(run: LoggedRun, seal: seals.Seal) -> int:
+    """The run's end may have been noticed long after."""
+    times = (each.time_ns for each in seal.paths.values() if each.time_ns <= seal.ended_ns)
+    return max([run.entry.began_ns, *times])
 
 
 def _has_updates_of(run: LoggedRun, seal: seals.Seal, directory: str) -> bool:
@@ -224,5 +231,6 @@ def _copied(job: Job, source: str, store: str) -> Refused:
 
 def _has_come_back(index: Index) -> bool:
     """Whether another folder at a job's path holds that job's changes, and so is a copy of it."""
-    run = index.standing()
+    if run := index.standing():
+        survivors.await_seal(run)
     return run is not None and seals.is_on_disk(run)

@@ -64,12 +64,25 @@ def end(run: LoggedRun, notify: Notify) -> None:
             )
     if not _is_local(run):  # With no locks, a paused machine passes for a lost one.
         Path(run.folder, TAKEN).touch()
-    while not _wait(lambda: not is_held(watch), seals.BEAT_SECONDS):
-        if _is_local(run) and not any(map(_is_paused, found := holders(watch))) and found:
-            continue  # It is making the seal.
+    while not _outwait_watcher(run):
         if not kill(watch) and not _wait(lambda: not is_held(watch), _PATIENCE_SECONDS):
             break
     run.log[Head.FENCED] = 1
+
+
+def await_seal(run: LoggedRun) -> None:
+    """If a run has just ended, let its watcher seal it."""
+    if not files.exists(f"{run.folder}/seal") and not is_held(f"{run.folder}/alive"):
+        _outwait_watcher(run)
+
+
+def _outwait_watcher(run: LoggedRun) -> bool:
+    """Wait for as long as it is seen to be at work. Return whether it has gone."""
+    watch = f"{run.folder}/watch"
+    while not _wait(lambda: not is_held(watch), seals.BEAT_SECONDS):
+        if not _is_local(run) or not (found := holders(watch)) or any(map(_is_paused, found)):
+            return False
+    return True
 
 
 def end_others(run: LoggedRun) -> None:
