@@ -89,19 +89,15 @@ CASES = {
     """,
     "replay": """
         class Slow:
-            def __init__(self):
-                self.total = 0
-
-            def __iadd__(self, value):
+            def __radd__(self, total):
                 time.sleep(0.02)
-                self.total += value
-                return self
+                return total + 1
 
         @task
         def count(into: Accumulate[dict]):
-            into["slow"] += 1
+            into["slow"] += Slow()
 
-        totals = {"slow": Slow()}
+        totals = {"slow": 0}
         for _ in range(10_000):
             count(totals)  # here
     """,

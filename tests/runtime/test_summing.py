@@ -179,30 +179,32 @@ def test_failures_of_parts_count_as_one_that_of_the_earliest_call(update, ending
     script = f"""
         import numpy as np
         from tessel import *
+        def checked():
+            return np.errstate(all="raise")
         @task
-        def add(total: Accumulate[np.ndarray], row, length):
-            x = np.ones(length)
-            {update}
+        def add(total: Accumulate[np.ndarray], row, terms):
+            for x in (np.full(50_000, term) for term in terms):
+                with checked():
+                    {update}
         @task
         def note():
             return open("undeclared", "w").write("text")
         total = np.zeros((2, 50_000))
         for number in range(100):
             if number == 50:
-                add(total, 1, 111)  # Alone in its row, so it is the last to be replayed.
-            add(total, 0, 222 if number == 60 else 50_000)
+                add(total, 1, [1e308] * 2)  # Alone in its row, so it is the last to be replayed.
+            add(total, 0, [np.inf, -np.inf] if number == 60 else [1.0])
         try:
             {ending or "pass"}
-        except ValueError as error:
+        except FloatingPointError as error:
             print("caught", error)
             print(sync(note()))
     """
     write_files(tmp_path, {SCRIPT: script})
     run = EMBEDDED.run(tmp_path)
     told = run.stdout if ending else run.stderr
-    assert run.status == (0 if ending else 1) and "(111,)" in told and "(222,)" not in told, str(
-        run
-    )
+    assert run.status == (0 if ending else 1), str(run)
+    assert "overflow" in told and "invalid" not in told, str(run)
 
 
 def test_an_accumulator_that_was_put_takes_large_logs(cluster, tmp_path):

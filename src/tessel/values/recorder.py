@@ -349,6 +349,14 @@ def replay(target: Any, *logs: Log) -> None:
 
 
 def steps_of(log: Log) -> list[Step]:
+    """Return those for a slab. It cannot follow settings, and only warning filters matter to it."""
+    return [
+        ("refresh", [], {}) if step[0] == "settings" and "warnings" not in step[2] else step
+        for step in _all_steps(log)
+    ]
+
+
+def _all_steps(log: Log) -> list[Step]:
     return marshal.loads(log.steps if isinstance(log, Sheaf) else log)  # type: ignore[no-any-return]
 
 
@@ -376,7 +384,7 @@ def _note_borrowed(copies: dict[int, tuple[Any, object]], log: int) -> None:
 class _Replay:
     def __init__(self, target: Any, log: Log) -> None:
         self._handles, self._log = [target], log
-        self._steps = steps_of(log)
+        self._steps = _all_steps(log)
         self._slots: dict[int | None, Any] = {}
         self._unseen: set[int] = set()  # Slots of borrowed operands that are still to come.
         self._copies: dict[int, tuple[Any, object]] = {}

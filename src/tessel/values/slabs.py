@@ -12,12 +12,11 @@ import functools
 import itertools
 import math
 from collections.abc import Callable
-from contextlib import ExitStack
 from typing import Any
 
 import numpy as np
 
-from tessel.values import arithmetic, arrays, codec, hooks, recorder
+from tessel.values import arrays, codec, hooks, recorder
 from tessel.values.errors import misuse
 from tessel.values.recorder import Log
 from tessel.values.sheaves import Sheaf
@@ -45,8 +44,8 @@ def replay_slab(part: np.ndarray, shape: tuple[int, ...], start: int, *logs: Log
     slab = _Slab(part, shape, start)
     for number, log in enumerate(logs):
         try:
-            with np.errstate(**recorder.USUAL_ERRORS), ExitStack() as settings:
-                slab.replay(log, number, settings)
+            with np.errstate(**recorder.USUAL_ERRORS):
+                slab.replay(log, number)
         except Exception as error:
             vars(error)["tessel_log"] = number
             raise
@@ -79,15 +78,13 @@ class _Slab:
     def __init__(self, part: np.ndarray, shape: tuple[int, ...], start: int) -> None:
         self._part, self._shape, self._place = part, shape, slice(start, start + len(part))
 
-    def replay(self, log: Log, number: int, settings: ExitStack) -> None:
+    def replay(self, log: Log, number: int) -> None:
         handles = {0}  # Those that stand for the accumulator. `+=` may give something else.
         for handle, (name, operands, keywords) in enumerate(recorder.steps_of(log), 1):
             hooks.before_update(self._place.start, number, handle)
             if name == "seterr":
                 np.seterr(**keywords)
-            elif name == "settings":
-                settings.enter_context(arithmetic.applied(keywords))
-            elif name not in ("refresh", "borrowed", "views"):  # Such an array keeps no operand.
+            elif name not in ("refresh", "borrowed"):  # An array of numbers keeps no operand.
                 if name == "call":
                     update = _in_place(codec.decode(operands.pop(0)[2])[0])
                 elif name.startswith("i"):
