@@ -35,6 +35,37 @@ def simulate(marks):
 
 print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
 """
+UNWAITED = """
+import subprocess
+
+@task
+def simulate(marks):
+    if not os.listdir(marks):
+        model = f"mkdir {marks}/$$; exec sleep 600"
+        START
+        return "cut short"
+    return "again"
+
+print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+"""
+READ_TO_THE_END = "subprocess.Popen(model, shell=True, stdout=subprocess.PIPE).stdout.read()"
+ORPHANED = """os.system(f"sh -c 'while [ -d /proc/$0 ]; do sleep 0.02; done; {model}' $$ >out &")"""
+IN_A_POOL = """
+import multiprocessing
+
+def member(marks):
+    if not os.listdir(marks):
+        os.mkdir(f"{marks}/{os.getpid()}")
+        time.sleep(600)
+    return "again"
+
+@task
+def simulate(marks):
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        return pool.apply(member, [marks])
+
+print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+"""
 AFTER_OWN_SIGNALS = """
 import signal, subprocess
 
@@ -148,6 +179,8 @@ int main(int count, char **words) {
         *(KILLED, SWALLOWED, HANDLED, TRAPPED, AWAITED, FORKED, AFTER_OWN_SIGNALS),
         AFTER_THE_SAME_SIGNAL.replace("START", "subprocess.getoutput"),
         AFTER_THE_SAME_SIGNAL.replace("START", "os.system"),
+        *(UNWAITED.replace("START", start) for start in (READ_TO_THE_END, ORPHANED)),
+        IN_A_POOL,
     ],
     ids=[
         "raised",
@@ -159,6 +192,9 @@ int main(int count, char **words) {
         "own-signals",
         "same-signal",
         "same-signal-system",
+        "unwaited",
+        "orphaned",
+        "in-a-pool",
     ],
 )
 def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path, source):

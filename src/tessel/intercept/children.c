@@ -22,6 +22,9 @@ bool is_outside_signal(int number) {
 static void note_lost(int signal) {
     bool is_by_process = signal == SIGTERM || signal == SIGUSR1 || signal == SIGUSR2;
     add_state(LOST_PROGRAM | (is_by_process ? LOST_TO_PROCESS : 0));
+    unsigned unseen = SENT_SIGNAL | MAY_SIGNAL | HAS_UNTRACED;
+    if (is_viewing() && !has_state(unseen | (is_by_process ? 0 : KERNEL_MAY_SIGNAL)))
+        end_attempt(); /* It is void, and may wait for word from that program for ever. */
 }
 
 /* `child` is 0 if it is not known. */
@@ -32,6 +35,14 @@ static void note_end(pid_t child, int signal) {
     if (is_viewing() && !was_sent(child, signal) && is_outside_signal(signal))
         note_lost(signal);
     errno = error;
+}
+
+/* An orphan may have asked for its signal, at its parent's end. */
+void tessel_view_note_unwaited(pid_t child, int signal, int is_orphan) {
+    if (is_outside_signal(signal) && !was_sent(child, signal)) {
+        add_state(is_orphan ? MAY_SIGNAL : 0);
+        note_lost(signal);
+    }
 }
 
 int note_status(pid_t child, int status) {

@@ -22,6 +22,7 @@ int note_status(pid_t child, int status); /* Returns the status. */
 /* table.c */
 void note_sent(pid_t process, pid_t parent, int signal);
 bool was_sent(pid_t child, int signal);
+void end_attempt(void);
 enum { UNSEEN_WRITES = -1 };
 bool is_on_nodes_disk(const struct stat *status);
 void note_fault(int error); /* Or UNSEEN_WRITES, which an error outranks. */
