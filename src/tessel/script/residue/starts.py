@@ -31,9 +31,12 @@ class Starts:
         return bool(self._again)
 
     def run_again(self, report: Report, start: Start) -> None:
+        self._again[report.ticket] = self.for_call(report, start)
+
+    def for_call(self, report: Report, start: Start) -> Start:
         if start.variables is None:
             start = replace(start, variables=self.variables)
-        self._again[report.ticket] = self._translated(start, self._objects.names_in(report.ticket))
+        return self._translated(start, self._objects.names_in(report.ticket))
 
     def _translated(self, start: Start, names: Names) -> Start:
         filled = [*names.for_worker(self._firsts.made.copy())]
