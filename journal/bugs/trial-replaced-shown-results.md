@@ -10,7 +10,6 @@ release.
 **Fix.** The ledger notes how far a line whose calls are not repeatable has retired, and those calls stand. So do all that the
 user has told Tessel to take. A repeatable call is still tried, since it may read the new state.
 
-**Cost.** One append for each call of such a line. It is not tried against a state that an edit or a retry has changed. And a
-repeatable call's readers run again with it, which is listed as `trial_redoes_random_reader`.
+**Cost.** One append for each call of such a line. It is not tried against a state that an edit or a retry has changed.
 
 **Test.** `test_no_trial_replaces_a_random_result_that_was_shown`, in `tests/residue/test_faults.py`.

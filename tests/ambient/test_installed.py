@@ -57,7 +57,8 @@ def test_made_up_library(case, site, cluster, tmp_path):
     if allowed := case.marked("stops here"):
         assert actual.status != 0 and allowed & lines_named(actual.stderr), str(actual)
         assert expected.stdout.startswith(actual.stdout), str(actual)
-        assert "TaskMisuse" in actual.stderr or not case.name.startswith("settings/"), str(actual)
+        is_named = re.search("leaves the setting|has left in|tasks seed", actual.stderr)
+        assert is_named or not case.name.startswith("settings/"), str(actual)
         return
     assert_same(expected, actual)
     if sent := re.search(r"# sent: (\d+)", script):
@@ -188,7 +189,7 @@ def test_same_command_waits_for_a_task_that_changed_a_setting(site, tmp_path):
 
     stopped, outcome = EMBEDDED.run(tmp_path), EMBEDDED.run(tmp_path)
 
-    assert stopped.stdout == "" and "run the same command again" in stopped.stderr, str(stopped)
+    assert stopped.stdout == "" and "the same command again" in stopped.stderr, str(stopped)
     assert outcome.stdout == "[(0, 0), (0, 2), (1, 0), (1, 4)] 2\n", str(outcome)
 
 
@@ -238,5 +239,5 @@ def test_tasks_first_change_on_the_side_stops_the_job_and_is_then_right(method, 
 
     stopped, outcome = EMBEDDED.run(tmp_path), EMBEDDED.run(tmp_path)
 
-    assert stopped.stdout == "" and "run the same command again" in stopped.stderr, str(stopped)
+    assert stopped.stdout == "" and "the same command again" in stopped.stderr, str(stopped)
     assert_same(ORACLE.run(tmp_path), outcome)

@@ -26,11 +26,13 @@ from tessel.ambient.installed import (
     importing,
     packages,
     places,
+    readers,
     results,
     seedings,
     settings,
 )
 from tessel.ambient.installed.replayer import Replayer
+from tessel.ambient.installed.settings import was_there
 from tessel.ambient.installed.steps import Step
 from tessel.ambient.standard_input import Bait
 from tessel.ambient.tables import ABSENT, Snapshot
@@ -63,11 +65,12 @@ class Guest:
         self._enter_directory, self._discard = enter_directory, discard
         self._script_seeded: tuple[str, ...] = ()
         self._before: Snapshot = {}
-        self._modules = 0
+        self._modules, self._is_recording = 0, False
         self._expected: list[str] = []  # Packages that some task seems to change.
         self._imported: set[tuple[str, Any]] = set()  # Places that imports have changed since.
         self._streams: list[tuple[str, Any, bytes]] = []  # Generators put into libraries.
         self._taken: Taken | None = None
+        self.aside = readers.Aside()
         self.carried, self.replayer = Carried(), Replayer()
         self._input = Bait()
         self._binding = Binding()
@@ -97,7 +100,7 @@ class Guest:
                 _watch(name)
             self._script_seeded, self._modules = contents.seeded, len(sys.modules)
             self._before, self._imported = state.EVERYTHING.capture(), set()
-            self._holds = state.make_guard()
+            self._holds, self._is_recording = state.make_guard(), contents.is_recording
             self.is_untouched = guard = Guard()
             settings.keep(guard)
             guard.expect_same(self._holds, True)
@@ -106,6 +109,7 @@ class Guest:
             guard.expect_empty(exits.handlers)
             guard.expect_empty(logged_warnings.told)
             guard.expect_attribute(self, "_taken", None)
+            self.aside.watch(contents.watched, guard)
             self._input.lay(contents.has_input, guard)
             self._streams = [
                 (places.describe(name) if owner is None else str(name), value, pickle.dumps(value))
@@ -148,8 +152,27 @@ class Guest:
         exits.end_task()
         if not self._holds():
             self.state = None
-            _tell_settings(self._expected)
+            self._tell_settings()
             self._tell_leftovers()
+        self.aside.tell_reads()
+
+    def _tell_settings(self) -> None:
+        """The script takes on what it expects. Other changes stay, and are watched."""
+        if not (found := settings.current()):
+            return
+        wanted = packages.used_by(self._expected)
+        # A generator that takes another's place is a seeding.
+        sure = [p for p in settings.callers() if not (was_there(p) and is_stream(places.find(p)))]
+        others = (p for p in sure if p[0].partition(".")[0] not in wanted)
+        aside = [*filter(self.aside.take, others)]
+        sure = [path for path in sure if path not in aside]
+        left = [(p, value) for p, value in found if p in sure or p[0].partition(".")[0] in wanted]
+        lost = [path for path, value in left if not patches.can_travel((path, value))]
+        if stranded := [path for path in lost if path in sure or was_there(path)]:
+            hooks.tell("settings", b"", list(map(places.describe, stranded)))
+        elif left := [each for each in left if each[0] not in lost]:
+            hooks.tell("settings", b"".join(codec.encode([left])), list(map(places.describe, sure)))
+            settings.put_back([path for path, _ in left])
 
     def after_outputs(self) -> None:
         """A task's outputs are stored, and may have been made from what it left open."""
@@ -170,13 +193,14 @@ class Guest:
             if table == data.NAME or (table in libraries.TABLES.by_name and (table, key) in before)
         )
         if left := list(filter(patches.can_travel, left)):
+            matters = functools.partial(_matters, is_recording=self._is_recording)
             # A library also changes things as it is imported, or first used.
             names = [
                 (table, places.describe(key) if table == data.NAME else str(key))
                 for table, key, value in left
                 if (table, key) not in self._imported
                 if before.get((table, key), ABSENT) is not (None if table == data.NAME else ABSENT)
-                if _matters(table, value, before.get((table, key)))
+                if matters(table, value, before.get((table, key)), before["warnings", "filters"])
             ]
             hooks.tell("leftovers", b"".join(codec.encode([left])), names)
 
@@ -228,29 +252,14 @@ class Guest:
             generator.mark()
 
 
-def _matters(table: str, value: Any, old: Any) -> bool:
+def _matters(table: str, value: Any, old: Any, filters: list[Any], *, is_recording: bool) -> bool:
     """Short of these words, a change only decides what goes to standard error."""
     if table == "warnings":
         return [f for f in value if f[0] == "error"] != [f for f in old if f[0] == "error"]
-    return table != "errors" or "raise" in (value, old)
-
-
-def _tell_settings(expected: list[str]) -> None:
-    """Outside those packages, what may be a library's lazy start stays in this worker."""
-    if not (found := settings.current()):
-        return
-    wanted = packages.used_by(expected)
-    # A generator that takes another's place is a seeding.
-    sure = [
-        p for p in settings.callers() if not (settings.was_there(p) and is_stream(places.find(p)))
-    ]
-    left = [(p, value) for p, value in found if p in sure or p[0].partition(".")[0] in wanted]
-    lost = [path for path, value in left if not patches.can_travel((path, value))]
-    if stranded := [path for path in lost if path in sure or settings.was_there(path)]:
-        hooks.tell("settings", b"", list(map(places.describe, stranded)))
-    elif left := [each for each in left if each[0] not in lost]:
-        hooks.tell("settings", b"".join(codec.encode([left])), list(map(places.describe, sure)))
-        settings.put_back([path for path, _ in left])
+    if table == "errors" and {str(value), str(old)} == {"warn", "ignore"}:
+        fatal = (category for action, _, category, *_ in filters if action == "error")
+        return is_recording or any(each in RuntimeWarning.__mro__ for each in fatal)
+    return True
 
 
 def _watch(name: str) -> None:

@@ -15,8 +15,9 @@ from contextvars import ContextVar
 from types import FunctionType
 from typing import Any, NamedTuple
 
+from tessel.ambient.installed import packages
 from tessel.ambient.tables import keep_all
-from tessel.values import hooks
+from tessel.values import hooks, imports
 from tessel.values._guard import Guard
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS
@@ -47,7 +48,7 @@ class _Setup(NamedTuple):
 
 def describe(can_travel: Callable[[Any], bool]) -> tuple[Any, ...]:
     """Return the arguments for `restore`."""
-    described = {}
+    described, classes = {}, {}
     for name, logger in [("root", logging.root), *logging.root.manager.loggerDict.items()]:
         if isinstance(logger, logging.Logger):
             setup = _Setup(
@@ -60,8 +61,11 @@ def describe(can_travel: Callable[[Any], bool]) -> tuple[Any, ...]:
             )
             if setup != _Setup():
                 described[name] = setup
+                if packages.of(type(logger)):
+                    classes[name] = type(logger).__module__
     factory = logging.getLogRecordFactory()
-    return described, logging.root.manager.disable, factory if can_travel(factory) else None
+    threshold = logging.root.manager.disable
+    return described, threshold, factory if can_travel(factory) else None, classes
 
 
 def selection(described: dict[str, _Setup], threshold: int) -> list[tuple[str, Any]]:
@@ -75,7 +79,9 @@ def selection(described: dict[str, _Setup], threshold: int) -> list[tuple[str, A
     return found
 
 
-def restore(described: dict[str, _Setup], threshold: int, factory: Any) -> None:
+def restore(described: dict[str, _Setup], threshold: int, factory: Any, classes: Any = ()) -> None:
+    """`classes` has the module of each logger's class that is a library's. That has to make it."""
+    imports.load_libraries([classes[name] for name in classes])
     while _configured:
         _configure(_configured.pop(), _Setup())
     for name, setup in described.items():

@@ -3,10 +3,13 @@
 The change alone does not tell, so this looks at how the library's functions store into that place.
 One that stores what it was given is a setter. One that looks first, and computes what is missing,
 fills a cache. One that adds to a count which no function gives out only keeps statistics.
+
+This says what the script sends, and which of a task's changes are watched: see `readers`.
 """
 
 import ast
 import builtins
+import dis
 import enum
 import functools
 import inspect
@@ -27,7 +30,8 @@ _PLAIN = str, bytes, int, float, complex, types.NoneType, enum.Enum, os.PathLike
 _DEFINITIONS = type, types.FunctionType, types.BuiltinFunctionType
 _ADDING, _STORING = {"append", "add", "extend", "insert"}, {"update", "setdefault", "set"}
 _CONSTRUCTORS = "__init__", "__new__", "__setstate__", "__post_init__"
-_MANGLED = re.compile(r"^_[A-Z]\w*?(?=__)")  # What Python puts before a class's `__name`.
+_ENDS = places.WHOLE, places.CELLS
+_MANGLED = re.compile(r"^_[A-Za-z]\w*?(?=__)")  # What Python puts before a class's `__name`.
 _found: dict[tuple[str, frozenset[str]], tuple[list["_Store"], bool]] = {}
 
 
@@ -194,15 +198,34 @@ def _is_changed_copy(change: Change) -> bool:
     return bool(twins) and not any(is_same(each, change.new) for each in twins)
 
 
+def named_part(path: places.Path) -> places.Path:
+    """Leave out the keys at its end, which no code need spell."""
+    while isinstance(places.find(path[:-1]), dict | list | tuple) or str(path[-1]) in _ENDS:
+        path = path[:-1]
+    return path
+
+
+def modules_near(path: places.Path) -> frozenset[str]:
+    owner = places.find(path[:-1])
+    classes = (owner if issubclass(type(owner), type) else type(owner)).__mro__
+    return frozenset({path[0], *(str(cls.__module__) for cls in classes)})
+
+
+def only_makes(code: types.CodeType, name: str) -> bool:
+    """Say whether a function stores into a place, and hands its user nothing that it found."""
+    stores, is_returned = _read(code, _MANGLED.sub("", name))
+    uses = [step.opname for step in dis.get_instructions(code) if step.argval == name]
+    uses = [use for use in uses if use.endswith("GLOBAL")] or uses or [""]
+    if not stores or code.co_name.startswith("_") or stores[0].is_tested:
+        return bool(stores) or not any(use.startswith("LOAD") for use in uses)
+    builds_on_it = uses[0].startswith("LOAD") and not all(store.is_inside for store in stores)
+    return not (is_returned or builds_on_it)
+
+
 def _stores_into(change: Change, functions: Functions) -> tuple[list[_Store], bool]:
     """Also return whether any function gives out what is there."""
-    path = change.path
-    ends = places.WHOLE, places.CELLS
-    while isinstance(places.find(path[:-1]), dict | list | tuple) or path[-1] in ends:
-        path = path[:-1]
-    name, owner = path[-1], places.find(path[:-1])
-    classes = (owner if issubclass(type(owner), type) else type(owner)).__mro__
-    near = frozenset({path[0], *(str(cls.__module__) for cls in classes)})
+    path = named_part(change.path)
+    name, near = path[-1], modules_near(path)
     if (name, near) not in _found:
         homes = {module.partition(".")[0] for module in near}
         codes = {

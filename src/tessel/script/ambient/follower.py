@@ -89,7 +89,7 @@ class Follower:
 
     def before_print(self) -> None:
         """Put the script's draws before what it prints of them."""
-        if draws.stale:
+        if self.leftovers.look() or draws.stale:
             draws.look()
             self.check()
         if not untouched():
@@ -99,6 +99,7 @@ class Follower:
     def check(self, newest: int = 0) -> None:
         """Raise if the script and its tasks have parted ways. It has synced up to `newest`."""
         self._heir.after_sync()
+        self.leftovers.look()
         if self.leftovers.deferred or draws.stale:
             self.leftovers.after_sync(newest)
         if self._output.objection is not None:

@@ -21,15 +21,12 @@ from tessel.usercode.gating import sources, syntax
 _KNOWN = re.compile(
     r"\.(set_(printoptions|options?|theme|style|context|palette|cmap)|reset_option|rc|rcdefaults"
     r"|set(context|bufsize|locale|rlimit|recursionlimit)|umask|style\.use|rcParams\.update)$"
-    r"|^seaborn\.set$"
+    r"|^seaborn\.set$|^numpy\.seterr(call)?$"
 )
 _SEEDS = re.compile("seed|srand", re.IGNORECASE)
 _OWNERS = re.compile(r"(rcParams|options\.display|options\.mode|getcontext\(\))$")
 #: Short of these words, they only decide what goes to standard error.
-_IF_FATAL = {
-    "numpy.seterr": "'raise'",
-    **dict.fromkeys(("warnings.simplefilter", "warnings.filterwarnings"), "'error'"),
-}
+_IF_FATAL = dict.fromkeys(("warnings.simplefilter", "warnings.filterwarnings"), "'error'")
 _SETS_VARIABLE = re.compile(r"os\.(environ\.(update|setdefault|pop)|putenv|unsetenv)")
 #: More that only change the process, and what else a task that only does so may call.
 _SETS_UP = re.compile(

@@ -6,26 +6,28 @@ until one has shown that there is nothing left to change, from the state that th
 
 Calls that set a library up for themselves alone, or seed it, are *deferred*: the script takes on
 what the last one left, when it syncs that or comes to need it. If any other call changes a setting,
-the job stops, and its next run waits for that task.
+and another process reads that, the job stops, and its next run waits for that task.
 """
 
+import ast
 import functools
 import sys
 from collections.abc import Callable
 from typing import Any
 
-from tessel.ambient import data, state
-from tessel.ambient.installed import packages, settings
+from tessel.ambient import data, guest, state
+from tessel.ambient.installed import packages, readers, settings
 from tessel.client.link import Link
 from tessel.script.ambient.figures import Submit
 from tessel.script.ambient.foresight import Change, Sight
 from tessel.script.ambient.installed import draws, history
 from tessel.script.ambient.installed.hooks import for_statement
+from tessel.script.ambient.names import last, text_with
 from tessel.script.printing.output import Output
 from tessel.script.residue.judge import home_note
 from tessel.usercode.sites import Site, Sites
 from tessel.values import codec, hooks
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import TaskMisuse, Unfit
 
 _FIX = "Make the change in the script, or in a `with` block in the task"
 _TABLES = (
@@ -47,6 +49,8 @@ class Leftovers:
         self.deferred = range(0)  #: The versions of the last such call, until it is taken on.
         self._sets_up: Site | None = None  # Its site, unless such calls have only seeded.
         self._notes: dict[str, bytes] = {}
+        self._unread: dict[str, tuple[readers.Place, str, int]] = {}  # With a name, and a site.
+        output.notices |= {"changed": self._hear_of_change, "read": self._hear_of_read}
         output.notices["leftovers"] = self._hear_of_tables
         output.notices["settings"] = self._hear_of_settings
         output.notices["seeded"] = self._hear_of_seeding
@@ -58,7 +62,9 @@ class Leftovers:
         if not (sight.changes or sight.seeders or must_wait):
             return submit
         self._foreseen[site.number] = changes = sight.changes
-        if not state.watched.issuperset(wanted := {each.watch for each in changes} - {""}):
+        wanted = {each.watch for each in changes} - {""}
+        wanted.update(guest.LIBRARY + package for package in self._noted(site))
+        if not state.watched.issuperset(wanted):
             state.watched.update(wanted)
             hooks.state_changed()
         seeded = {_expect_seeding(site, *each) for each in sight.seeders.items()}
@@ -95,6 +101,14 @@ class Leftovers:
         if is_due and all(map(sys.modules.__contains__, own)):
             self.catch_up()
         draws.look()
+
+    def look(self) -> bool:
+        """Object, and say so, if the script has read what a task has changed on the side."""
+        for key, (place, *_) in [*self._unread.items()]:
+            for name in readers.have_run(place):
+                self._hear_of_read(key, name, "the script")
+                return True
+        return False
 
     def keep_notes(self) -> None:
         """An objection is about to be raised."""
@@ -135,12 +149,13 @@ class Leftovers:
     def _before_call(self, site: Site) -> None:
         draws.learn()
         draws.look()
-        if (last := self._sets_up) is not None and last.function is not site.function:
+        if (latest := self._sets_up) is not None and latest.function is not site.function:
             self.catch_up()
-            last.advise_if_repeated(f"calls wait for {last.name}, which changes a setting. {_FIX}.")
-            changes = self._foreseen[last.number]
+            news = f"calls wait for {latest.name}, which changes a setting. {_FIX}."
+            latest.advise_if_repeated(news)
+            changes = self._foreseen[latest.number]
             if not any(each.varies for each in changes):
-                key = getattr(last.function, "__code__", last), *changes
+                key = getattr(latest.function, "__code__", latest), *changes
                 self._quiet.add((key, state.current().digest))
 
     def _take_on(self) -> None:
@@ -170,6 +185,28 @@ class Leftovers:
             )
             self._output.object_once(TaskMisuse(problem), site.number)
 
+    def _hear_of_change(self, fields: tuple[Any, ...], text: str, is_callable: bool) -> None:
+        if (place := readers.Place(*fields)).key in self._unread:
+            return
+        self._unread[place.key] = place, text, (site := self._output.site)
+        state.watched.add(place.watched_name)
+        hooks.state_changed()
+        self._output.watch_prints()
+        if not is_callable and _is_named(place.name, self._sites.by_number[site].file):
+            self._hear_of_read(place.key, "its own code", "the script")
+        self.look()
+
+    def _hear_of_read(self, key: str, function: str, reader: str = "another task") -> None:
+        if found := self._unread.pop(key, None):
+            place, text, site = found
+            changed = [place, *(each for each, _, its in self._unread.values() if its == site)]
+            self._refuse(
+                f"a task leaves the setting {text} changed, and {reader} reads it, in"
+                f" {function}. {_FIX}",
+                site,
+                *{each.module.partition(".")[0] for each in changed},
+            )
+
     def _hear(self, take_on: Callable[[], None], names: list[str]) -> None:
         others = self._others(names)
         if self._output.ticket >= self._waited or (self._own.get(self._output.site) and not others):
@@ -191,14 +228,26 @@ class Leftovers:
                 self._refuse(f"{problem}. Call the library's function by its own name", site)
             draws.after_call(package, site)
 
-    def _refuse(self, problem: str, site: int) -> None:
-        self._notes[_wait_note(self._sites.by_number[site])] = b"1"
+    def _noted(self, site: Site) -> list[str]:
+        has_note = self._link.has_earlier_note(key := _wait_note(site))
+        return self._link.ready().notes[key].decode().split()[1:] if has_note else []
+
+    def _refuse(self, problem: str, site: int, *changed: str) -> None:
+        """The next run takes on what the site's calls leave in the `changed` packages."""
+        words = "1", *self._noted(self._sites.by_number[site]), *changed
+        self._notes[_wait_note(self._sites.by_number[site])] = " ".join(words).encode()
         again = "Or run the same command again, and that task's calls will wait"
-        self._output.object_once(TaskMisuse(f"{problem}. {again}"), site)
+        self._output.object_once(Unfit(f"{problem}. {again}", [site]), site)
 
 
 def _wait_note(site: Site) -> str:
     return f"leftovers.wait {site.key}"
+
+
+def _is_named(name: str, file: str) -> bool:
+    text = text_with(file)
+    attributes = (node.attr for node in text.nodes if type(node) is ast.Attribute)
+    return name in attributes or name in map(last, text.imports.values())
 
 
 def _expect_seeding(site: Site, name: str, is_certain: bool) -> str:

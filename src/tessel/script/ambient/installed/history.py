@@ -56,6 +56,7 @@ lent: list[tuple[Step, Callable[[], bool]]] = []
 #: It is not empty once any of those is not.
 needs_a_look: list[None] = []
 blocks: list[Block] = []
+last_calls: dict[int, int] = {}  #: Tickets, by site.
 
 
 def encode(kind: str, way: Way, package: str, line: str, **details: Any) -> Step:

@@ -1,0 +1,36 @@
+# A task's change inside a library stops the job only if it is read
+
+## The problem
+
+A worker sees each change that a task leaves in a library. `purposes.is_callers` read the library's source, and stopped the job if
+the store looked like a setter's. Plain tasks were stopped for writing Zarr 2, saving a `.mat` file or showing a progress bar.
+
+We ran about 7,300 docstring examples of 14 libraries under that test. It named 30 places. By our reading about eight were settings.
+The rest were flags, counts, traces and scratch space. Even "stores its own parameter" held for many of those.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Better patterns | No feature of a store parted the two groups. |
+| Carry every change to the script | Half a lazy start is harmful: numcodecs' flag can travel, and its lock cannot. The script has also run ahead by then. |
+| Treat the changes as residue | Scratch space differs after each call, so each would run twice. It says nothing of the script. |
+| Only trials | The script's own reads would become wrong answers. |
+| Hook the key in the dict | It sees nothing from before the change is known. |
+
+## The choice
+
+The change stays in its worker. The source now only says which changes are watched. Two observations can stop the job:
+
+- A trial. The first call to change a place joins the kept worker's calls. Each function that has had its trials, and has been
+  called since, is tried again.
+- A read. The interpreter's warm-up counters say whether a code object has ever run, also before anybody asked. So the script, and
+  each worker that has heard of the place, tests the functions that read it without making it. The user's own naming of it counts too.
+
+A compiled setting with a getter, a public option that no code names, and a library that some task is expected to set up still
+stop at once. So does a call that cannot be tried, if the place has readers and calls follow.
+
+## What it cannot tell
+
+- A reader that ran only before the call counts too. So does one inside a routine that overwrites the place (`script_shares_scratch_with_tasks`).
+- Compiled code's read of a private global is seen only by trials. So is a read by a call that began before the change was known.
