@@ -171,6 +171,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Modes that are not on the task's own parameters](modes-found-elsewhere.md)
 - [Nothing goes unwatched to save time](nothing-unwatched.md)
 - [Classes that say how to pickle them](own-pickles.md)
+- [A task's change inside a library stops the job only if it is read](changes-on-the-side.md)
 - [All that is public in a library](public-state-of-libraries.md)
 - [Readers that no trap can stop](readers-that-no-trap-stops.md)
 - [Reading a large package](reading-a-large-package.md)
