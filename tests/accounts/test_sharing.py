@@ -241,3 +241,17 @@ def test_an_account_that_fills_the_stores_leaves_room_for_the_others(root, ann):
         with ann.start_script(source % 200) as run:
             run.wait_for(lambda: "--store-size" in run.stderr, "the stores to refuse it")
         assert root.run_script(source % 8) == "8000000\n"
+
+
+def test_an_accounts_share_leaves_its_results_their_second_copies(root, ann):
+    source = """
+        import os, sys, tessel
+
+        tessel.sync([tessel.task(os.urandom)(2_000_000) for _ in range(44)])
+        sys.exit("all done")
+    """
+    with root.running("--nodes=3", "--slots=1", "--store-size=100MB"):
+        root.admit(ann)
+        with ann.start_script(source) as run:
+            assert run.wait() == 1 and "all done" in run.stderr, str(run)
+        root.tessel("drain", "node0")

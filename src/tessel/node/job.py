@@ -39,6 +39,7 @@ class JobData:
         self._mark_is_synced, self._may_sync_mark_at = True, 0.0
         self.released = False  #: A caretaker has found that the ledger needs none of it.
         self.next_pack = 0  #: From the latest Attach.
+        self.held: set[int] = set()  #: Packs that a master or a caretaker has told it to hold.
         # Packs that a master has settled. A writer that it gave up on may still be sending.
         self._sealed: set[int] = set()
 
@@ -105,6 +106,7 @@ class JobData:
             answer(Held(order.pack, offsets, may_return, str(error or "")))
 
         self.shelf.disk.keep(order.pack)
+        self.held.add(order.pack)
         for extent in order.doubted:
             self.shelf.doubt(extent)
         if trim:

@@ -244,8 +244,9 @@ class Node:
         if self._room.common < self._room.reserve + size:  # Others use the disk too, and free it.
             self._measure_room()
         try:
-            tiny = extent.size < PAGE_BYTES
-            self._room.take(data.shelf.stored_bytes, size, tiny=tiny, on_disk=on_disk)
+            tiny, is_repair = extent.size < PAGE_BYTES, extent.pack in data.held
+            stored = data.shelf.stored_bytes
+            self._room.take(stored, size, tiny=tiny, on_disk=on_disk, is_repair=is_repair)
         except OSError:
             self._ran_out = True
             raise

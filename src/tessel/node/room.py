@@ -25,15 +25,18 @@ class Room:
     reserve: int = 0
     allowed: int = _PLENTY  #: What is left of the store's limit.
     most_stored: int = 0  #: By one job.
+    others: int = 0  #: What an account leaves to the others. Only copies of done work may take it.
 
     def left_for(self, stored_bytes: int) -> int:
         """Return the room of a job that stores this much."""
         if self._is_large(stored_bytes):
             return self.common
         own = self.reserve // _OWN_PARTS - stored_bytes
-        return max(self.common, min(own, self.free // 2, self.allowed // 2))
+        return max(self.common, min(own, (min(self.free, self.allowed) - self.others) // 2))
 
-    def take(self, stored_bytes: int, size: int, *, tiny: bool, on_disk: bool) -> None:
+    def take(
+        self, stored_bytes: int, size: int, *, tiny: bool, on_disk: bool, is_repair: bool = False
+    ) -> None:
         """Give room to a job that stores this much, or raise OSError.
 
         Tiny outputs get in for longer, since their tasks may free something. A worker's file is
@@ -42,6 +45,7 @@ class Room:
         free, allowed = self.free - (0 if on_disk else size), self.allowed - size
         last = min(self.reserve, stored_bytes) // (_LAST_PARTS * (2 if tiny else 1))
         last = last if self._is_large(stored_bytes) else 0
+        last += 0 if is_repair else self.others
         if allowed < last:
             raise OSError(errno.ENOSPC, "the store has reached its --store-size")
         if last and free < last:
@@ -50,10 +54,8 @@ class Room:
 
     def leave_to_others(self, own_bytes: int) -> None:
         """Keep an account from a part of the room that the others have left outside the reserve."""
-        left = max(0, self.common + own_bytes) // _OTHERS_PARTS
-        self.common -= left
-        self.free -= left
-        self.allowed -= left
+        self.others = max(0, self.common + own_bytes) // _OTHERS_PARTS
+        self.common -= self.others
 
     def _is_large(self, stored_bytes: int) -> bool:
         return 2 * stored_bytes >= self.most_stored
