@@ -66,8 +66,7 @@ seed(1)
 print(draw())
 """
     outcome = PYTHON.run(script(tmp_path, source))
-    assert (outcome.status, outcome.stdout) == (1, ""), str(outcome)
-    assert "which the script has seeded" in outcome.stderr
+    assert (outcome.status, outcome.stdout) == (0, "1.6243453636632417\n"), str(outcome)
 
 
 def test_a_script_runs_with_its_standard_streams_closed(tmp_path):

@@ -96,8 +96,7 @@ def notebook(tmp_path):
 
 def test_a_seed_from_before_the_first_call_is_not_ignored(notebook):
     notebook.run("np.random.seed(5)\n@task\ndef draw():\n    return np.random.rand()")
-    cell = notebook.finish(notebook.start("tessel.sync(draw())"))
-    assert "which the script has seeded" in cell.traceback
+    assert notebook.run("tessel.sync(draw())").result == "0.22199317108973948"
 
 
 def test_tasks_from_cells_run_on_workers(notebook):
@@ -367,3 +366,8 @@ def test_calls_behind_a_failure_leave_their_arguments_usable(notebook, start):
     cell = notebook.finish(notebook.start(loop.format("step(state, 0, other)")))
     assert cell.error == "TypeError"
     assert notebook.run("step(state, 1); print(state[0], other[0])").stdout == "504.0 207.0\n"
+
+
+def test_a_task_prints_as_many_columns_as_a_cell(notebook):
+    notebook.run("import pandas as pd\ndef show(): print(pd.DataFrame([[1.5] * 18]))")
+    assert notebook.run("task(show)();").stdout == notebook.run("show()").stdout

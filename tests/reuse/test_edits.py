@@ -198,3 +198,16 @@ def test_runs_with_other_arguments_at_once_do_not_take_each_other_over(day):
         (day.control / "hold").unlink()
         assert [(run.wait(), run.stdout) for run in runs] == [(0, "4\n"), (0, "9\n"), (0, "16\n")]
     assert not day.run("3")
+
+
+def test_a_remark_does_not_repeat_calls_that_start_a_library(tmp_path):
+    script = """import tessel, zarr
+@tessel.task
+def member(store: tessel.WriteDir):
+    zarr.open_array(store, mode="w", shape=(4,), dtype="f8")[:] = 1
+member("m.zarr")
+"""
+    for text in script, f"{script}# A remark.\n":
+        write_files(tmp_path, {SCRIPT: text})
+        outcome = EMBEDDED.run(tmp_path, options=["--reuse"])
+    assert outcome.report["skipped"] == 1, str(outcome)

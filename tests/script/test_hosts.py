@@ -133,11 +133,13 @@ print([shell.run_cell(cell, store_history=True) for cell in {cells!r}][-1].error
 """
     runner = python(cluster, "-c")
     outcome = runner.run(tmp_path, shell, env={"IPYTHONDIR": str(tmp_path / "ipython")})
-    assert outcome.stdout.startswith("the task draws from the global generator"), str(outcome)
+    assert outcome.stdout.startswith("0.13436424411240122\nNone"), str(outcome)
 
 
 PROFILE = "-m cProfile -o /dev/null"
-DRAW = "import tessel\nprint(float(tessel.task(lambda: random.random())()) < 1)\n"
+DRAW = """import os, tessel
+print(int(tessel.task(lambda: (random.random(), os.getpid())[1])()) == os.getpid())
+"""
 
 
 @pytest.mark.parametrize(
@@ -158,8 +160,7 @@ DRAW = "import tessel\nprint(float(tessel.task(lambda: random.random())()) < 1)\
 def test_other_host_seeds_before_the_first_call(host, start, is_seeded, cluster, tmp_path):
     write_files(tmp_path, {"mine.py": (text := f"{start}\n{DRAW}")})
     outcome = python(cluster, *host.split()).run(tmp_path, text if host == "-c" else "mine.py")
-    assert ("draws from the global generator" in outcome.stderr) == is_seeded, str(outcome)
-    assert outcome.stdout.startswith("True\n") != is_seeded, str(outcome)
+    assert outcome.stdout.startswith(f"{is_seeded}\n"), str(outcome)
 
 
 @pytest.mark.parametrize("test", ["back is GAP", "early(back)", "(lambda: back is GAP)()"])
@@ -209,3 +210,11 @@ def test_a_sites_customizing_module_does_not_leave_the_hash_seed_open(cluster, t
     write_files(tmp_path, {"script.py": script, "etc/sitecustomize.py": ""})
     outcome = python(cluster).run(tmp_path, env={"PYTHONPATH": str(tmp_path / "etc")})
     assert outcome.stdout == "0\n", str(outcome)
+
+
+@pytest.mark.parametrize(("flag", "shown"), [("-O", "(1, 0)"), ("-bb", "(0, 2)")])
+def test_task_has_pythons_flags(flag, shown, cluster, tmp_path):
+    flags = "print(tessel.task(lambda: (sys.flags.optimize, sys.flags.bytes_warning))())"
+    write_files(tmp_path, {"mine.py": f"import sys, tessel\n{flags}"})
+    outcome = python(cluster, flag).run(tmp_path, "mine.py")
+    assert outcome.stdout == f"{shown}\n", str(outcome)

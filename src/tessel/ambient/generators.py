@@ -46,6 +46,7 @@ class GlobalGenerator:
         untouched.expect_memory(self._state, self._marked)
         untouched.expect_attribute(self, "reseeded", False)
         self.original_seed = seed
+        self._in_trial: list[bytes] = []  # The states at its start, and at its first seeding.
         GENERATORS.append(self)
 
     @property
@@ -75,7 +76,15 @@ class GlobalGenerator:
         own = self.name, self.name + EARLY
         seeded = tuple(sorted({*seeded}.difference(own).union(own[: repeatable + is_early])))
 
+    def begin_trial(self) -> Callable[[], bool]:
+        """Return a test for a draw before any seeding from now on. No `mark` affects it."""
+        states = self._in_trial = [bytes(self._state)]
+        is_hidden = REPLACED in seeded and self.name == "numpy.random"
+        return lambda: is_hidden or [*states, bytes(self._state)][1] != states[0]
+
     def before_seeding(self) -> None:
+        if len(self._in_trial) == 1:
+            self._in_trial.append(bytes(self._state))
         self.drew_first |= not self.reseeded and self.moved()
         self.reseeded = True
 

@@ -22,6 +22,7 @@ SETTERS = frozenset(
 )
 #: Each process chooses these for itself.
 _DISPLAY_OPTIONS = ("backend", "backend_fallback", "interactive")
+_PANDAS_WITHOUT_KERNEL = {"display.max_columns": 0}  # Its default is another in a notebook.
 _DIALECT_FIELDS = "delimiter doublequote escapechar lineterminator quotechar quoting strict"
 _libm = ctypes.PyDLL("libm.so.6")
 
@@ -91,7 +92,9 @@ _KNOWN = {
             for key in config._registered_options
         },
         lambda config, key, value: sys.modules["pandas"].set_option(key, value),
-        lambda config, key, value: differs(value, config._registered_options[key].defval),
+        lambda config, key, value: differs(
+            value, _PANDAS_WITHOUT_KERNEL.get(key, config._registered_options[key].defval)
+        ),
         _options("_global_config"),
     ),
     "xarray": _plain(

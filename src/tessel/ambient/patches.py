@@ -123,6 +123,10 @@ def find() -> list[Patch]:
 
 
 def assigned() -> list[Patch]:
+    return list(filter(can_travel, noted()))
+
+
+def noted() -> list[Patch]:
     found: list[Patch] = [
         (owner, name, value)
         for (owner, name), old in _assigned.items()
@@ -132,7 +136,17 @@ def assigned() -> list[Patch]:
         if (value := getattr(owner, name, ABSENT)) is not ABSENT:
             found.append((home, name, value))
     found += [(None, *setting) for setting in other_settings()]
-    return [patch for patch in found if can_travel(patch)]
+    return found
+
+
+def streams(found: list[Patch]) -> list[tuple[str, Any]]:
+    """Return the generators among them, with their places' names."""
+    return [
+        (places.describe(name) if owner is None else str(name), value)
+        for owner, name, held in found
+        for value in (held if owner is None else [held])
+        if type(value).__name__ in ("Random", "RandomState", "Generator")
+    ]
 
 
 def other_settings() -> list[settings.Setting]:

@@ -154,19 +154,17 @@ class Watched:
         try:
             if not (key and name):
                 return hooks.make_entry(variable, compute, self)
-            opens, is_made = _files_opened(), False
+            opens, is_made = files_opened(), False
             hooks.tell("filling", key, name)
             try:
                 result, is_made = hooks.make_entry(variable, compute, self), True
             finally:
-                is_late = before.currsize > _MAX_FILLS_TOLD and _files_opened() == opens
+                is_late = before.currsize > _MAX_FILLS_TOLD and files_opened() == opens
                 if self._tells_all or not (is_late and hooks.withdraw("filling", key, name)):
                     # The script has to hear of them all, to know which a full cache has dropped.
-                    self._tells_all |= is_late or _files_opened() != opens
+                    self._tells_all |= is_late or files_opened() != opens
                     hooks.tell("filled", key, name, is_made)
-            self.tally.note(
-                key, name, _behind(arguments), result, _files_opened() != opens, numbers
-            )
+            self.tally.note(key, name, _behind(arguments), result, files_opened() != opens, numbers)
             return result
         finally:
             if key and not self._is_watched and self.cache.cache_info().misses != before.misses:
@@ -492,7 +490,7 @@ def has_unwatched_entries() -> bool:
     return any(not each._is_watched and each.cache.cache_info().currsize for each in copies)
 
 
-def _files_opened() -> int:
+def files_opened() -> int:
     """Return how many files that are not untracked the worker has opened."""
     return int(ctypes.pythonapi.tessel_view_opens()) if hooks.in_worker else 0
 

@@ -1,6 +1,7 @@
 """The process as it was before the script's first line. Light, so that it can be imported then."""
 
 import os
+import sys
 import time
 
 from tessel.values import threads
@@ -45,4 +46,8 @@ def for_workers_start() -> dict[bytes, bytes]:
     loaders = {name: value for name, _, value in entries if name.startswith(_LOADERS)}
     rest = {name: value for name, value in environment.items() if not name.startswith(_LOADERS)}
     whole = rest | loaders | threads.for_loading(environment) | for_workers()
+    if sys.flags.optimize or "PYTHONOPTIMIZE" in whole:
+        whole["PYTHONOPTIMIZE"] = str(sys.flags.optimize)
+    if "utf8" in sys._xoptions:
+        whole["PYTHONUTF8"] = str(sys.flags.utf8_mode)
     return {os.fsencode(name): os.fsencode(value) for name, value in whole.items()}

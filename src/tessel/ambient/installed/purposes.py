@@ -13,9 +13,11 @@ import dis
 import enum
 import functools
 import inspect
+import linecache
 import os
 import re
 import sys
+import tokenize
 import types
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -247,9 +249,11 @@ def _stores_into(change: Change, functions: Functions) -> tuple[list[_Store], bo
 @functools.cache
 def _read(code: types.CodeType, name: str) -> tuple[list[_Store], bool]:
     try:
-        text = inspect.getsource(code)
+        # `getsource` would look at every module's file, and the task would seem to read the script.
+        lines = linecache.getlines(code.co_filename)[code.co_firstlineno - 1 :]
+        text = "".join(inspect.getblock(lines)) or "pass"
         nodes = [*ast.walk(ast.parse(f"if 1:\n{text}" if text[0].isspace() else text))]
-    except (OSError, SyntaxError):
+    except (SyntaxError, tokenize.TokenError):
         return [], False
     arguments = inspect.getargs(code)
     given = {*arguments.args, arguments.varargs, arguments.varkw} - {"self", "cls"}

@@ -55,7 +55,7 @@ class Aside:
 
     def take(self, path: places.Path) -> bool:
         """Say whether a change that the running task has made can stay here."""
-        if str(path[-1]) == setters.CALL or not (place := _place_of(path)):
+        if not (place := place_of(path)):
             return False
         settings.leave(path)
         self.news += [place] * (place.key not in self._changed)
@@ -74,8 +74,10 @@ class Aside:
         return found - self._excused
 
 
-def _place_of(path: places.Path) -> Place | None:
+def place_of(path: places.Path) -> Place | None:
     """Return None for an option that compiled code, or any code by `getattr`, may read."""
+    if str(path[-1]) == setters.CALL:
+        return None
     named = purposes.named_part(path)
     while not (place := _place_at(named)).makers and len(named) > 2 and not can_be_read(place):
         named = purposes.named_part(named[:-1])

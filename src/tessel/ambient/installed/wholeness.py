@@ -9,8 +9,10 @@ import contextlib
 import enum
 import functools
 import inspect
+import logging
 import re
 import sys
+import threading
 import types
 import warnings
 from collections.abc import Callable, Iterator
@@ -79,12 +81,18 @@ def is_reading() -> bool:
 @contextlib.contextmanager
 def _reading() -> Iterator[None]:
     global _is_reading
-    _is_reading = True
+    usual, thread = logging.Logger.handle, threading.get_ident()
+
+    def handle(logger: logging.Logger, record: logging.LogRecord) -> None:
+        if threading.get_ident() != thread:
+            usual(logger, record)
+
+    _is_reading, logging.Logger.handle = True, handle  # type: ignore[method-assign,assignment]
     try:
         with warnings.catch_warnings(action="ignore"), outside.forbidden():
             yield
     finally:
-        _is_reading = False
+        _is_reading, logging.Logger.handle = False, usual  # type: ignore[method-assign]
 
 
 def repair(value: Any, repairs: list[Repair]) -> Any:

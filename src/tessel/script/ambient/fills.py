@@ -11,9 +11,15 @@ from typing import Any
 from tessel.script.ambient.nans import KeptNans
 from tessel.script.printing.output import Output
 from tessel.script.residue.objects import Named
+from tessel.script.start import handlers
 from tessel.values import caches, hooks, tally
+from tessel.values import made as probes
 from tessel.values.catalog import catalog
 from tessel.values.errors import TaskMisuse
+
+# These take any error for a value that cannot be compared, and would so take a handler's too.
+for _probe in probes.describe, probes.digest, probes.digest_of_numbers:
+    handlers.step(_probe)
 
 _libc = ctypes.PyDLL(None)
 _C_STDOUT = ctypes.c_void_p.in_dll(_libc, "stdout")
@@ -116,7 +122,8 @@ class Fills:
 
     def _end(self, cache: str, arguments: str, is_made: bool) -> None:
         arguments = self._own(arguments)
-        self._repeated.pop()
+        if self._repeated.pop() and not is_made and catalog.objects.get(cache):
+            self._object(cache, "")  # Line by line it would not have run, and so not raised.
         self._output.is_muted = any(self._repeated)
         entries, function = self._entries[cache], catalog.objects.get(cache)
         if not is_made:

@@ -9,7 +9,6 @@ what the last one left, when it syncs that or comes to need it. If any other cal
 and another process reads that, the job stops, and its next run waits for that task.
 """
 
-import ast
 import functools
 import sys
 from collections.abc import Callable
@@ -22,7 +21,7 @@ from tessel.script.ambient.figures import Submit
 from tessel.script.ambient.foresight import Change, Sight
 from tessel.script.ambient.installed import draws, history
 from tessel.script.ambient.installed.hooks import for_statement
-from tessel.script.ambient.names import last, text_with
+from tessel.script.ambient.names import text_with
 from tessel.script.printing.output import Output
 from tessel.script.residue.judge import home_note
 from tessel.usercode.sites import Site, Sites
@@ -192,7 +191,7 @@ class Leftovers:
         state.watched.add(place.watched_name)
         hooks.state_changed()
         self._output.watch_prints()
-        if not is_callable and _is_named(place.name, self._sites.by_number[site].file):
+        if not is_callable and text_with(self._sites.by_number[site].file).spells(place.name):
             self._hear_of_read(place.key, "its own code", "the script")
         self.look()
 
@@ -242,12 +241,6 @@ class Leftovers:
 
 def _wait_note(site: Site) -> str:
     return f"leftovers.wait {site.key}"
-
-
-def _is_named(name: str, file: str) -> bool:
-    text = text_with(file)
-    attributes = (node.attr for node in text.nodes if type(node) is ast.Attribute)
-    return name in attributes or name in map(last, text.imports.values())
 
 
 def _expect_seeding(site: Site, name: str, is_certain: bool) -> str:

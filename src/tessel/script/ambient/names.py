@@ -135,6 +135,10 @@ class Text:
         texts = {n.value for n in nodes if type(n) is ast.Constant and type(n.value) is str}
         return texts | {last(name) for name in names if not self._is_installed(name)}
 
+    def spells(self, attribute: str) -> bool:
+        found = (node.attr for node in self.nodes if type(node) is ast.Attribute)
+        return attribute in found or attribute in map(last, self.imports.values())
+
     def leads_nowhere(self, node: ast.Name) -> bool:
         """Say whether a name is only a variable's, or an installed module's."""
         if (name := self.name(node)) in sys.modules:

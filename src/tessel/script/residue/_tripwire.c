@@ -26,6 +26,33 @@ static struct sigaction previous;
 static PyObject *pages, *variables, *reader;
 static int is_hidden;
 
+typedef struct {
+    int (*function)(void *);
+    void *argument;
+} Call;
+
+static void wait_for_room(void *given) {
+    Call *call = given;
+    while (Py_IsInitialized() && Py_AddPendingCall(call->function, call->argument) < 0) {
+        usleep(100);
+    }
+    free(call);
+}
+
+/* Python's queue may be full. To lose the call would hide a library's use, or its refusal. */
+static void call_later(int (*function)(void *), void *argument) {
+    if (Py_AddPendingCall(function, argument) == 0) {
+        return;
+    }
+    Call *call = malloc(sizeof *call);
+    if (call != NULL) {
+        *call = (Call){function, argument};
+    }
+    if (call == NULL || PyThread_start_new_thread(wait_for_room, call) == (unsigned long)-1) {
+        Py_FatalError("no room to follow a library's use");
+    }
+}
+
 static int is_within(PyObject *spans, void *address) {
     void **edges = spans ? (void **)PyBytes_AS_STRING(spans) : NULL;
     size_t low = 0, high = spans ? PyBytes_GET_SIZE(spans) / sizeof *edges : 0;
@@ -91,9 +118,9 @@ static void tell(Wire *wire, int is_late) {
         listener ? or_error(PyObject_CallFunction(listener, "ni", wire - wires, is_late)) : NULL;
     if (answer == Py_False) {
         set_armed(wire, 0); /* An earlier fault's `arm_again` may have run inside the listener. */
-        Py_AddPendingCall(arm_again, wire);
+        call_later(arm_again, wire);
     } else if (answer != NULL && PyExceptionInstance_Check(answer)) {
-        Py_AddPendingCall(raise_later, Py_NewRef(answer));
+        call_later(raise_later, Py_NewRef(answer));
     }
     Py_XDECREF(answer);
     PyErr_Restore(kind, value, traceback);
@@ -113,7 +140,7 @@ static void tell_reader(void *address) {
     PyObject *answer =
         callback ? or_error(PyObject_CallFunction(callback, "K", (uint64_t)address)) : NULL;
     if (answer != NULL && PyExceptionInstance_Check(answer)) {
-        Py_AddPendingCall(raise_later, Py_NewRef(answer));
+        call_later(raise_later, Py_NewRef(answer));
     }
     Py_XDECREF(answer);
     Py_XDECREF(callback);
@@ -147,7 +174,7 @@ static void on_fault(int number, siginfo_t *about, void *context) {
             if (PyGILState_GetThisThreadState() != NULL) {
                 tell(wire, 0);
             } else {
-                Py_AddPendingCall(tell_late, wire);
+                call_later(tell_late, wire);
             }
             errno = error;
             return;
@@ -158,7 +185,7 @@ static void on_fault(int number, siginfo_t *about, void *context) {
         if (is_within(variables, about->si_addr)) {
             tell_reader(about->si_addr);
         }
-        Py_AddPendingCall(hide_again, NULL);
+        call_later(hide_again, NULL);
         errno = error;
         return;
     }

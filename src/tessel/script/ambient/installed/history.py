@@ -4,6 +4,7 @@ import dataclasses
 import functools
 import itertools
 import operator
+import threading
 from collections.abc import Callable
 from types import CodeType
 from typing import Any
@@ -57,6 +58,7 @@ lent: list[tuple[Step, Callable[[], bool]]] = []
 needs_a_look: list[None] = []
 blocks: list[Block] = []
 last_calls: dict[int, int] = {}  #: Tickets, by site.
+_takers: dict[int, tuple[Step, threading.Thread]] = {}  # By the id of the step.
 
 
 def encode(kind: str, way: Way, package: str, line: str, **details: Any) -> Step:
@@ -80,11 +82,26 @@ def add(step: Step) -> None:
             block.at = len(steps.taken)
             steps.taken.append(block.step)
     steps.taken += [step] * (step.kind != ENTER)
+    _note_taker(step)
     hooks.state_changed()
+
+
+def by_other_threads() -> list[Step]:
+    own = threading.current_thread()
+    others = (step for step, thread in [*_takers.values()] if thread is not own)
+    return [step for step in others if any(step is each for each in steps.taken)]
+
+
+def _note_taker(step: Step) -> None:
+    kept = {id(step), *map(id, steps.taken), *(id(block.step) for block in blocks)}
+    for key in _takers.keys() - kept:
+        _takers.pop(key, None)
+    _takers[id(step)] = step, threading.current_thread()
 
 
 def enter(step: Step, *, counts: bool) -> Block:
     blocks.append(block := Block(step))
+    _note_taker(step)
     if counts:
         add(step)
     return block
