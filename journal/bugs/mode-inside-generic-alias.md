@@ -1,10 +1,11 @@
-# A mode inside a generic alias is misread
+# A mode inside a generic alias was misread
 
-**Found by** a model-run tester of clients and connectors.
+**Found by.** A model-run tester, with `mode_inside_generic_alias`.
 
-**How it showed.** With `type Maybe[T] = T | None`, a `Maybe[ReadWrite[list]]` was refused as only read. `Pair[ReadFile,
-WriteFile]` "mixes access modes".
+**How it showed.** `Maybe[ReadWrite[list]]` was refused for a change to a read argument.
 
-**Cause.** `modes._leaves` takes any unknown origin for a container, and does not substitute an alias's parameters.
+**Cause.** The alias was taken for a container.
 
-**Open.** `tests/open_bugs/scripts/mode_inside_generic_alias.sh` shows it.
+**Fix.** Its value is read, with its arguments in place of its parameters.
+
+**Test.** `tests/script/test_newer_pythons.py`.

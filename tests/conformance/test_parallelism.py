@@ -310,6 +310,16 @@ SCRIPTS = {
             add(n, *sums)
         barrier()
     """,
+    "best-of-a-generator-by-a-key": """
+        @task
+        def run(n):
+            meet(n)
+            return np.full(2, n)
+        def error(result):
+            return abs(result - observed).sum()
+        observed = np.ones(2)
+        assert min((run(n) for n in (0, 1)), key=error)[0] == 1
+    """,
     "logs-caches-and-generators": """
         import logging
         @functools.cache

@@ -27,6 +27,9 @@ def test_magics(tmp_path):
         for line in *lines, f"!echo {{{COUNT}}}":
             assert notebook.run(RESULTS + line).stdout.strip() == "2", line
         assert notebook.run("one = run(0)\n!echo {one is None}").stdout.strip() == "True"
+        notebook.run("def first():\n    return run(0)")
+        for line in "%prun -q print(first() is None)", "!echo {first() is None}":
+            assert notebook.run(line).stdout.strip() == "True", line
 
 
 def test_autoreload(tmp_path):

@@ -65,7 +65,16 @@ def special_methods(unwrap: Callable[[Any], Any]) -> dict[str, Callable[..., Any
         return getattr(ufunc, method)(*map(unwrap, args), **nested(kwargs))
 
     def array_function(self: object, function: Any, _: Any, args: Any, kwargs: Any) -> Any:
-        return function(*nested(args), **nested(kwargs))
+        import numpy as np
+
+        args, kwargs = nested(args), nested(kwargs)
+        for each in *args, *kwargs.values():  # NumPy may have found this one inside a ragged array.
+            if isinstance(each, np.ndarray) and each.dtype.kind == "O":
+                for place in np.ndindex(each.shape):
+                    if (item := unwrap(each[place])) is not each[place]:
+                        each[place] = item
+        unwrap(self)  # Or in any other sequence.
+        return function(*args, **kwargs)
 
     methods = {name: forward(operation) for name, operation in _OPERATIONS.items()}
     methods.update(__array__=array, __array_ufunc__=array_ufunc, __array_function__=array_function)

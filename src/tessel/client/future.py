@@ -56,3 +56,12 @@ def value_of(item: Any) -> Any:
 
 for _name, _method in special_methods(value_of).items():
     setattr(Future, _name, _method)
+
+
+def _equals(future: Future, other: object) -> Any:
+    """The gate gives `==` values, so this is asked by containers, which try identity first."""
+    value = value_of(future)
+    return (other is not future and value is value_of(other)) or value == other
+
+
+Future.__eq__ = _equals  # type: ignore[method-assign,assignment]

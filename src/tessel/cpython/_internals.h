@@ -11,6 +11,12 @@ typedef struct {
     int flags;
 } Array;
 
+typedef struct {
+    PyObject_HEAD
+    PyTypeObject *scalar;
+    char kind;
+} Dtype;
+
 enum { OWNS_DATA = 0x4, WRITEABLE = 0x400 };
 
 static inline PyObject *get_as_usual(PyObject *owner, PyGetSetDef *usual) {

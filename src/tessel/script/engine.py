@@ -27,8 +27,8 @@ class Engine:
     def map(
         self, callee: "Callee", calls: Iterator[tuple[Any, ...]], caller: FrameType
     ) -> list[Any]:
-        task, first, kwargs, _ = callee
-        return [self.call(task, first + args, dict(kwargs), caller) for args in calls]
+        task, _, kwargs, _ = callee
+        return [self.call(task, callee.with_args(args), dict(kwargs), caller) for args in calls]
 
     def sync(self, value: Any) -> Any:
         return value

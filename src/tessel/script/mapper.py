@@ -45,8 +45,9 @@ class Mapper:
             return results if is_plain else self.wait(results, tickets)
 
     def call(self, callee: Callee, args: tuple[Any, ...], line: FrameType) -> Any:
-        task, first, kwargs, _ = callee
-        return self._waiter.caller.call(task, first + args, dict(kwargs), line)
+        return self._waiter.caller.call(
+            callee.task, callee.with_args(args), dict(callee.kwargs), line
+        )
 
     @contextlib.contextmanager
     def noting(self, tickets: list[int], line: FrameType) -> Iterator[None]:

@@ -11,6 +11,7 @@ from tessel.script.tasks import LAZY, Options, Task
 
 __tessel__ = None  # Code whose module has this name is the user's, or Tessel's.
 _WRAPPER_DEPTH = 4
+_PLACEHOLDER = getattr(functools, "Placeholder", object())
 
 
 class Callee(NamedTuple):
@@ -21,11 +22,15 @@ class Callee(NamedTuple):
     kwargs: dict[str, Any]
     is_marked: bool = True  #: Whether the script made it a task.
 
+    def with_args(self, args: tuple[Any, ...]) -> tuple[Any, ...]:
+        rest = iter(args)
+        return *(next(rest, each) if each is _PLACEHOLDER else each for each in self.args), *rest
+
 
 def marked(function: Any) -> Callee | None:
     """Return what calling this would do, if that is only to call a task."""
     if type(function) is functools.partial and (inner := marked(function.func)):
-        return Callee(inner.task, inner.args + function.args, inner.kwargs | function.keywords)
+        return Callee(inner.task, inner.with_args(function.args), inner.kwargs | function.keywords)
     if type(function) is types.MethodType and (inner := marked(function.__func__)):
         return Callee(inner.task, (*inner.args, function.__self__), inner.kwargs)
     if type(function) is types.FunctionType and function.__globals__ is Task.__init__.__globals__:

@@ -11,7 +11,7 @@ import itertools
 import sys
 import types
 import typing
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Annotated, Any, NamedTuple, TypeAlias, TypeVar
 
 
@@ -281,17 +281,32 @@ def _declarations(leaves: list[Declaration]) -> list[Declaration]:
 
 
 def _leaves(
-    annotation: Any, scope: dict[str, Any], depth: int, around: tuple[object, ...] = ()
+    annotation: Any,
+    scope: dict[str, Any],
+    depth: int,
+    around: tuple[object, ...] = (),
+    variables: Mapping[object, Callable[..., Iterator[Declaration]]] = {},
 ) -> Iterator[Declaration]:
-    """`around` has the annotations that this one is part of, since an alias may name itself."""
+    """`around` has the annotations that this one is part of, since an alias may name itself.
+
+    Inside a generic alias, `variables` gives the leaves of each of its arguments.
+    """
     if any(annotation is outer for outer in around):
         return
-    inner = functools.partial(_leaves, scope=scope, around=(*around, annotation))
+    inner = functools.partial(
+        _leaves, scope=scope, around=(*around, annotation), variables=variables
+    )
     origin, arguments = _take_apart(annotation, scope)
     if isinstance(annotation, Mode):
         yield Declaration(annotation, depth)
     elif type(annotation).__name__ == "TypeAliasType":
         yield from inner(_aliased(annotation), depth=depth)
+    elif type(origin).__name__ == "TypeAliasType":
+        given = (functools.partial(inner, each) for each in arguments)
+        variables = dict(zip(origin.__type_params__, given, strict=False))
+        yield from inner(_aliased(origin), depth=depth, variables=variables)
+    elif type(annotation) is TypeVar and annotation in variables:
+        yield from variables[annotation](depth=depth)
     elif origin is Annotated:
         yield from (Declaration(item, depth) for item in arguments if isinstance(item, Mode))
         yield from inner(arguments[0], depth=depth)

@@ -26,6 +26,11 @@ def stand_in(owner: Any) -> Apply | None:
     return None
 
 
+def in_form(known: dict[str, Any], form: int, /) -> Any:
+    library = importlib.import_module("annotationlib")
+    return library.annotations_to_string(known) if form == _STRING else known
+
+
 class Unresolved:
     def __init__(self, known: dict[str, Any], texts: dict[str, str], error: str, name: str) -> None:
         self._known, self._texts, self._error, self._name = known, texts, error, name

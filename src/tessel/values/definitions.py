@@ -20,7 +20,7 @@ from collections.abc import Callable, Mapping
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
-from tessel.values import caches, hooks, reducers, sets, variants
+from tessel.values import annotations, caches, hooks, reducers, sets, variants
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.finalizers import Finalizer
@@ -167,6 +167,8 @@ def write(owner: Any, name: str, value: Any) -> None:
     elif is_field(owner, name):
         assign, remove = setattr, delattr
         value = {} if name == ANNOTATIONS and type(value) is not dict else value
+        if name == ANNOTATIONS and value and hasattr(owner, ANNOTATE):
+            name, value = ANNOTATE, functools.partial(annotations.in_form, value)  # For `wraps`.
         if name.endswith("defaults__") and value is not None:
             len(value)  # What stands for a value that cannot travel now says why.
     else:

@@ -1,11 +1,7 @@
-#: Wrong answers
-#: `sum` runs ahead in a generator that refills a buffer, so tasks' views of it have the last contents. Return copies.
-#: Shows: another stdout: exit status 0
-"""A generator refills one buffer, and a task returns a slice of it. `sum` adds the slices.
-
-Line by line each is added before the next refill. Here all have the last contents, with no refusal.
-It passes with `yield tessel.sync(tropics(buffer))`.
-"""
+#: Correct scripts that are refused
+#: `sum` of a generator that refills a buffer, if its tasks return views of that. Return copies.
+#: Shows: which a generator changes
+"""A generator refills one buffer, and a task returns a slice of it. `sum` adds the slices."""
 
 import numpy as np
 

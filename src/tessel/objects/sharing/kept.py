@@ -39,13 +39,23 @@ _YOUNG_CALLS, _FIRST_SWEEP = 3, 16
 class Kept(Sample):
     __slots__ = (
         *("base", "has_lent_its_dict", "is_over_a_buffer", "key", "lent", "outline", "token"),
-        *("block", "encoded", "is_pandas_own", "is_written", "refs", "views", "was_asked"),
+        *(
+            "block",
+            "changed",
+            "encoded",
+            "is_pandas_own",
+            "is_written",
+            "refs",
+            "views",
+            "was_asked",
+        ),
     )
 
     def __init__(self, instance: object, token: int) -> None:
         self.instance, self.token, self.unnamed = instance, token, 1
         self.outline: object = None  #: As it was sampled. None if it is only the base of a view.
         self.encoded: int | None = None  #: The checksum of a call's copy that had that outline.
+        self.changed = 0.0  #: When a change was last seen.
         self.lent = 0.0  #: When a copy of it may last have been made.
         self.is_over_a_buffer = False  #: Its memory is an object's that the script can change.
         self.has_lent_its_dict = False  #: A sync has put its `__dict__` into a result.
@@ -173,6 +183,7 @@ class Keeper:
                 if is_unheard and may_be_a_column(kept):
                     self._log((SEEN, since, kept.root.token, since))
                 self._log((CHANGE, since, kept.token))
+                kept.root.changed = time
             kept.outline, kept.encoded = found, None
         kept.encoded = encoded or kept.encoded
         kept.sampled, kept.saw_write = time, time == self.last_writer

@@ -11,13 +11,14 @@ import gc
 import re
 import sys
 import threading
+import weakref
 from contextlib import suppress
 from types import CodeType, FunctionType
 from typing import Any
 
 from tessel.cpython import native
 from tessel.paths.hooks import listen, watched
-from tessel.usercode.gating import gate, loader, originals, sources
+from tessel.usercode.gating import _hooks, gate, loader, originals, sources
 from tessel.values.modules import is_tessel_file
 
 _LOADS = "LOAD_NAME", "LOAD_GLOBAL"
@@ -52,6 +53,8 @@ def watch(shell: Any) -> None:
         if source and (is_ipythons or not code.co_filename.startswith("<")):
             _gate_inner(code, source)
         if vars(sys.modules["__main__"]) is names:  # A plain `%run` has other globals.
+            _hooks.bare_code.add(id(code))
+            weakref.finalize(code, _hooks.bare_code.discard, id(code))
             with watched():
                 sync(_globals_read(code))
 

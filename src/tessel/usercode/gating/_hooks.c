@@ -50,9 +50,7 @@ static PyObject *unless_leaving(Hook *hook, PyObject *item) {
     Py_DECREF(code);
     PyFrameObject *caller = is_ordinary ? PyFrame_GetBack(running) : NULL;
     if (caller != NULL) {
-        PyObject *names = PyFrame_GetGlobals(caller);
-        holds = !is_gated(names);
-        Py_DECREF(names);
+        holds = !frame_has_gate(caller);
         Py_DECREF(caller);
     }
     return holds ? unless_holding(hook, item) : Py_NewRef(item);
@@ -157,6 +155,7 @@ static Hook hooks[] = {
 static PyObject *forget(PyObject *module, PyObject *unused) {
     memset(&of_classes, 0, sizeof(Facts));
     memset(&of_callables, 0, sizeof(Facts));
+    memset(&of_holders, 0, sizeof(Facts));
     Py_RETURN_NONE;
 }
 
@@ -173,6 +172,10 @@ static PyObject *reaches_stand_ins(PyObject *module, PyObject *args) {
     }
     int found = may_reach(item, STAND_IN | (or_text ? TEXT : 0));
     return found < 0 ? NULL : PyBool_FromLong(found);
+}
+
+static PyObject *has_gate(PyObject *module, PyObject *frame) {
+    return PyBool_FromLong(PyFrame_Check(frame) && frame_has_gate((PyFrameObject *)frame));
 }
 
 static PyObject *unchecked(PyObject *module, PyObject *item) {
@@ -193,6 +196,7 @@ static PyMethodDef functions[] = {
     {"forget", forget, METH_O},
     {"holds_stand_ins", holds_stand_ins, METH_O},
     {"reaches_stand_ins", reaches_stand_ins, METH_VARARGS},
+    {"has_gate", has_gate, METH_O},
     {"unchecked", unchecked, METH_O},
     {"begin", begin, METH_NOARGS},
     {NULL},
@@ -208,7 +212,8 @@ PyMODINIT_FUNC PyInit__hooks(void) {
     int failed = module == NULL || PyModule_AddType(module, &HookType) < 0 || ADD(FUTURE) ||
                  ADD(TRAP) || ADD(TEXT) || ADD(CONTAINER) || ADD(OBJECT) || ADD(ITERATOR) ||
                  ADD(DEFINITION) || ADD(OTHER) || ADD(KEEPS_FUTURES) || ADD(SEQUENCE) ||
-                 ADD(JOINS) || ADD(ALWAYS) || ADD(EXHAUSTS) || ADD(FOREIGN);
+                 ADD(JOINS) || ADD(ALWAYS) || ADD(EXHAUSTS) || ADD(FOREIGN) ||
+                 PyModule_AddObjectRef(module, "bare_code", bare_code) < 0;
     for (size_t at = 0; !failed && at < Py_ARRAY_LENGTH(hooks); at++) {
         failed = PyModule_AddObjectRef(module, hooks[at].name, (PyObject *)&hooks[at]) < 0;
     }

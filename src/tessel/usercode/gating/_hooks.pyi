@@ -38,3 +38,8 @@ def begin() -> None:
 
 def watch_addresses(lowest: int, end: int, /) -> None:
     """Treat the integers in this range like stand-ins."""
+
+def has_gate(frame: object, /) -> bool: ...
+
+#: By id, code that shares the globals of gated code, and has no hooks of its own.
+bare_code: set[int]

@@ -17,6 +17,24 @@ static PyObject *ask_gate(const char *name, PyObject *const *args, size_t count)
 
 static inline int is_gated(PyObject *names) { return PyDict_Contains(names, marker) > 0; }
 
+/* By id, code that shares the globals of gated code, and has no hooks of its own. */
+static PyObject *bare_code;
+
+static int is_listed(PyObject *ids, PyObject *item) {
+    PyObject *key = PyLong_FromVoidPtr(item);
+    int is_so = key == NULL || PySet_Contains(ids, key);
+    Py_XDECREF(key);
+    return is_so;
+}
+
+static int frame_has_gate(PyFrameObject *frame) {
+    PyObject *names = PyFrame_GetGlobals(frame), *code = (PyObject *)PyFrame_GetCode(frame);
+    int is_so = is_gated(names) && !(PySet_GET_SIZE(bare_code) && is_listed(bare_code, code));
+    Py_DECREF(names);
+    Py_DECREF(code);
+    return is_so;
+}
+
 /* What a library is given ------------------------------------------------------------------- */
 
 #define STEPS_IN_LIBRARY 2048 /* Its objects may lead to the whole heap. */
@@ -105,6 +123,87 @@ static void end_loan(Loan *loan) {
             for_arrays_of(loan, take_back);
         }
     }
+}
+
+/* Stand-ins inside a library's objects; see `hidden` ------------------------------------------ */
+
+#define STEPS_IN_A_GLANCE 4096
+#define GLANCE_DEPTH 12
+
+static Facts of_holders;
+
+/* Go through an array of objects. */
+static int visit_items(PyObject *item, visitproc act, void *argument) {
+    Array *array = (Array *)item;
+    Py_ssize_t count = ((Dtype *)array->dtype)->kind == 'O';
+    for (int axis = 0; axis < array->dimensions; axis++) {
+        count *= array->shape[axis];
+    }
+    int found = 0;
+    for (Py_ssize_t at = 0; !found && at < count; at++) {
+        char *place = array->data;
+        for (Py_ssize_t axis = 0, rest = at; axis < array->dimensions; rest /= array->shape[axis++]) {
+            place += rest % array->shape[axis] * array->strides[axis];
+        }
+        PyObject *inner;
+        memcpy(&inner, place, sizeof inner);
+        found = act(inner ? inner : Py_None, argument);
+    }
+    return found;
+}
+
+static int glance_at(PyObject *item, void *argument) {
+    Search *search = argument;
+    if (--search->steps < 0) {
+        return -1;
+    }
+    PyTypeObject *cls = Py_TYPE(item);
+    if (cls == &PyFloat_Type || cls == &PyLong_Type || cls == &PyUnicode_Type) {
+        return 0;
+    }
+    int role = recall(&of_holders, cls);
+    if (role < 0) {
+        search->unknown = Py_NewRef(cls);
+    }
+    if (role < 0 || role & search->wanted) {
+        return 1;
+    }
+    if (!(role & ENTERED) || search->depth == GLANCE_DEPTH) {
+        return 0;
+    }
+    /* No one part takes all the steps. */
+    Search inner = {.depth = search->depth + 1, .steps = search->steps - search->steps / 4};
+    search->steps -= inner.steps;
+    int found = 0;
+    if (role & OBJECT) {
+        inner.wanted = TRAP;
+        found = visit_items(item, glance_at, &inner);
+    } else if (PyObject_IS_GC(item)) {
+        inner.wanted = cls == &PyList_Type || cls == &PyDict_Type ? FUTURE : 0;
+        found = cls->tp_traverse(item, glance_at, &inner);
+    }
+    search->steps += Py_MAX(inner.steps, 0);
+    search->unknown = inner.unknown;
+    return found > 0;
+}
+
+static int sync_hidden(PyObject *item) {
+    item = PyMethod_Check(item) ? PyMethod_GET_SELF(item) : item;
+    while (has_begun && Py_IsInitialized()) {
+        Search search = {.steps = STEPS_IN_A_GLANCE};
+        int found = glance_at(item, &search);
+        if (search.unknown == NULL) {
+            PyObject *done = found ? ask_gate("sync_hidden", &item, 1) : Py_NewRef(Py_None);
+            Py_XDECREF(done);
+            return done ? 0 : -1;
+        }
+        int role = learn(&of_holders, search.unknown, "of_holder", search.unknown);
+        Py_DECREF(search.unknown);
+        if (role < 0) {
+            return -1;
+        }
+    }
+    return 0;
 }
 
 /* Operators ---------------------------------------------------------------------------------- */
@@ -241,7 +340,7 @@ static PyObject *new_target(PyObject *container) {
 /* For a function that takes every item. From the first stand-in on, `gate.look_ahead` has them. */
 typedef struct {
     PyObject_HEAD
-    PyObject *items;
+    PyObject *items, *consumer, *key; /* The call keeps the last two alive. */
     int is_handed_over;
 } Items;
 
@@ -252,7 +351,8 @@ static PyObject *next_item(Items *self) {
         return item;
     }
     PyObject *run = Py_BuildValue("[N]", item);
-    PyObject *rest = run && holds > 0 ? ask_gate("look_ahead", (PyObject *[]){run, self->items}, 2) : NULL;
+    PyObject *given[] = {run, self->items, self->consumer, self->key};
+    PyObject *rest = run && holds > 0 ? ask_gate("look_ahead", given, 4) : NULL;
     Py_XDECREF(run);
     if (rest == NULL) {
         return NULL;
@@ -378,11 +478,21 @@ static PyObject *call_checked(Call *self, PyObject *const *args, size_t flags, P
     if (items != NULL) {
         items->items = Py_NewRef(args[0]);
         items->is_handed_over = 0;
+        items->consumer = self->function;
+        items->key = Py_None;
+        for (Py_ssize_t at = count; at < all; at++) {
+            if (PyUnicode_CompareWithASCIIString(PyTuple_GET_ITEM(names, at - count), "key") == 0) {
+                items->key = args[at];
+            }
+        }
         args = memcpy(changed, args, all * sizeof(PyObject *));
         changed[0] = (PyObject *)items;
         flags = count;
     }
     int needs = Py_IsInitialized() ? needs_gate(self->manner, args, all) : 0;
+    for (Py_ssize_t at = -1; self->manner & FOREIGN && needs >= 0 && at < all; at++) {
+        needs = sync_hidden(at < 0 ? self->function : args[at]) < 0 ? -1 : needs;
+    }
     Loan given = {self->function, args, all}, *loan = self->manner & FOREIGN ? &given : NULL;
     void *outer = loan && needs >= 0 ? exposure->enter() : NULL;
     PyObject *result = needs > 0 ? call_prepared(self->function, args, all, names, loan) : NULL;
@@ -472,10 +582,11 @@ static int relay_listeners(void) {
 static int prepare_relays(void) {
     marker = PyUnicode_InternFromString("__tessel__");
     func_name = PyUnicode_InternFromString("func");
+    bare_code = PySet_New(NULL);
     partial_class = import_from("functools", "partial");
     PyObject *capsule = import_from("tessel.cpython._births", EXPOSURE_CAPSULE);
     exposure = capsule ? PyCapsule_GetPointer(capsule, EXPOSURE_CAPSULE) : NULL;
-    int is_ready = exposure && marker && func_name && partial_class &&
+    int is_ready = exposure && marker && func_name && bare_code && partial_class &&
                    PyType_Ready(&TargetType) == 0 && PyType_Ready(&ItemsType) == 0 &&
                    PyType_Ready(&CallType) == 0 && relay_listeners() == 0;
     return is_ready ? 0 : -1;

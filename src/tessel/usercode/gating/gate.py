@@ -19,15 +19,14 @@ from collections.abc import Iterator
 from pathlib import PurePath
 from typing import TYPE_CHECKING, Any
 
-from tessel.client.future import Future, is_settled, pending_version
+from tessel.client.future import Future, is_settled
 from tessel.client.future import value_of as known
 from tessel.cpython import native
-from tessel.script import applying, engine
+from tessel.script import applying, engine, exhausting
 from tessel.script.lifting.path_table import ROWS
 from tessel.script.lifting.paths import WAIT
-from tessel.usercode.gating import _hooks, kinds, notices, originals, text
+from tessel.usercode.gating import _hooks, hidden, kinds, notices, originals, text
 from tessel.usercode.gating._hooks import holds_stand_ins
-from tessel.usercode.gating.syntax import NAME
 
 if TYPE_CHECKING:
     from tessel.paths import Files
@@ -48,7 +47,6 @@ _CONVERSIONS = frozenset(
 )
 #: Iterators that give what a function returns.
 _CALLING = map, itertools.starmap, type(iter(int, 0))
-_LOOK_AHEAD = 65536
 _NESTED_ITERATORS = 32  # A script may wrap one a million times, and each time is a call.
 #: The user's generators that a library was given. Compiled code has no frame to tell it by.
 _lent: "weakref.WeakSet[types.GeneratorType[Any, Any, Any]]" = weakref.WeakSet()
@@ -130,7 +128,7 @@ def store_attribute(owner: Any, name: str, item: Any) -> None:
 def returned(item: Any) -> Any:
     """Sync what a function returns or yields if it goes to a library, or to Python itself."""
     frame = sys._getframe(1)
-    is_callback = (caller := frame.f_back) is not None and NAME not in caller.f_globals
+    is_callback = (caller := frame.f_back) is not None and not _hooks.has_gate(caller)
     if is_callback or (type(item) is Future and frame.f_code.co_name in _CONVERSIONS):
         return item if native.real_type(item) is not type(item) else deep(item)
     return item
@@ -148,7 +146,7 @@ def delegated(items: Any) -> Any:
 
 def _yields_to_library(frame: types.FrameType) -> bool:
     while not (_lent and any(each.gi_frame is frame for each in _lent)):
-        if (caller := frame.f_back) is None or NAME not in caller.f_globals:
+        if (caller := frame.f_back) is None or not _hooks.has_gate(caller):
             return caller is not None
         if not _is_delegating(caller):
             return False
@@ -170,18 +168,16 @@ def index(key: Any) -> Any:
     return known(key) if type(key) is Future else deep(key)
 
 
-def look_ahead(run: list[Any], items: Iterator[Any]) -> Iterator[Any]:
-    """Yield values, but let a run of calls start together before waiting for the first."""
-    while run:
-        # A later call may write a future that has another name, or that stands for an argument.
-        if not pending_version(run[-1]) or sys.getrefcount(run[-1]) > 2 or len(run) >= _LOOK_AHEAD:
-            yield from deep(run)
-            run = []
-        count = len(run)
-        run += itertools.islice(items, 1)
-        if len(run) == count:
-            break
-    yield from deep(run)
+def look_ahead(run: list[Any], items: Iterator[Any], consumer: Any, key: Any) -> Iterator[Any]:
+    if _waiter is None:
+        return itertools.chain(run, items)
+    return exhausting.values(_waiter, run, items, consumer, key)
+
+
+def sync_hidden(item: Any) -> None:
+    """Sync what the script has put in the lists and dicts of a library's object."""
+    for holder in hidden.holders(item) if _waiter else ():
+        deep(holder)
 
 
 def prepare(function: Any, values: tuple[Any, ...], names: tuple[str, ...] | None) -> Call:

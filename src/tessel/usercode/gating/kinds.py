@@ -91,6 +91,8 @@ _UNAUDITED = {"ctypes", "sqlite3", "_sqlite3", "dbm", "multiprocessing", "concur
 _NUMPYS_FILES = re.compile("load|save|file|dump|txt|regex|memmap|open|apply|source|vector|__", re.I)
 #: These keep an array's address only in ways that arrays themselves hear of.
 _KNOWN_PACKAGES = sys.stdlib_module_names | {"numpy", "tessel"}
+#: These hold the script's variables or lists only to show them, or to count their items.
+_ONLOOKERS = "IPython", "ipykernel", "tqdm", "rich"
 _PYTHONS_CLASSES = frozenset(map(id, (*vars(builtins).values(), *vars(types).values())))
 _OS_WRAPPERS = "tessel.paths.hooks"
 _FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.BuiltinFunctionType
@@ -129,6 +131,26 @@ def _kind(cls: type) -> int:
     return by_shape.get(containers.shape_of(cls), CONTAINER)
 
 
+def of_holder(cls: type) -> int:
+    """Return what a class is to a glance into a library's object. OBJECT is NumPy's array."""
+    _watch(cls)
+    if cls is Future or any(cls is trap for trap in native.real_types):
+        return FUTURE if cls is Future else TRAP
+    if (containers.module_of(cls), _name_of(cls)) == ("numpy", "ndarray"):
+        return OBJECT
+    return CONTAINER if may_hide(cls) else 0
+
+
+def may_hide(cls: type) -> bool:
+    """Say whether a library's own lists and dicts may lie behind its instances; see `hidden`."""
+    if cls is list or cls is dict or cls is tuple:
+        return True
+    package = containers.module_of(cls).partition(".")[0]
+    if package in _KNOWN_PACKAGES or package in _ONLOOKERS or containers.is_users_class(cls):
+        return False
+    return not any(cls is trap for trap in native.real_types)
+
+
 def of_callable(function: Any) -> int:
     """Return the kinds of argument that a function, built-in or class must not get unchecked."""
     cls = _BUILTIN if is_builtin(function) else type(function)
@@ -138,6 +160,8 @@ def of_callable(function: Any) -> int:
         return _MANNERS[id(function)]
     if cls is _BUILTIN:
         name, owner = function.__name__, function.__self__
+        if issubclass(type(owner), set) and name in ("add", "discard"):
+            return FUTURE | CONTAINER  # A later swap for the value would change the set's order.
         if _is_plain_method(name, type(owner)):
             return 0
         if id(function) in _EXHAUSTING or (name == "join" and type(owner) in (str, bytes)):
@@ -182,8 +206,6 @@ def _is_foreign_class(cls: type) -> bool:
 
 
 def _is_plain_method(name: str, owner: type) -> bool:
-    if issubclass(owner, set):
-        return name in ("add", "discard")
     if name == "sort":  # Its key function gets the items.
         return False
     definer = next((base for base in owner.__mro__ if name in vars(base)), None)

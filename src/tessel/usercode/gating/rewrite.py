@@ -9,6 +9,7 @@ Each change passes a value through a hook of `_hooks`:
     x[i] = a           target[x][i] = a
     x[i] += a          updated[x][i] += a
     a is b, x[b]       known[a] is known[b], x[index[b]]
+    {a, b}             {index[a], index[b]}
     a == b             compared[a:b] == -compared
     a in b             known[a] in haystack[b]
     return a, yield a  return returned[a], yield yielded[a]
@@ -181,9 +182,10 @@ class _Rules:
             if not (self._is_sure(node.left) or self._is_sure(node.comparators[0])):
                 pair = _paired("compared", node.left, node.comparators[0], node)
                 node.left, node.comparators[0] = pair
+            elif not (_is_constant(node.left) or _is_constant(node.comparators[0])):
+                node.left, node.comparators[0] = map(self._known, (node.left, *node.comparators))
             return
-        if not isinstance(node.ops[0], _ORDERINGS):
-            node.left = self._known(node.left)
+        node.left = self._known(node.left)
         by_identity = all(isinstance(operator, ast.Is | ast.IsNot) for operator in node.ops)
         *others, last = node.comparators
         hook = "known" if by_identity else "value"
@@ -200,6 +202,12 @@ class _Rules:
     def Attribute(self, node: ast.Attribute | ast.Subscript) -> None:
         if isinstance(node.ctx, ast.Store) and node not in self._updated:
             node.value = hooked("target", node.value)
+
+    def Set(self, node: ast.Set) -> None:
+        node.elts = list(map(self._known_index, node.elts))
+
+    def SetComp(self, node: ast.SetComp) -> None:
+        node.elt = self._known_index(node.elt)
 
     def Return(self, node: ast.Return) -> None:
         node.value = node.value and self._checked("returned", node.value)
