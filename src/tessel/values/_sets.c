@@ -11,9 +11,13 @@ static PyObject *slots_of(PyObject *module, PyObject *value) {
     PyObject *slots = PyList_New(0);
     for (Py_ssize_t at = 0; slots && at <= set->mask; at++) {
         PyObject *key = set->table[at].key;
-        if (PyList_Append(slots, !key ? Py_None : key == removed ? Py_Ellipsis : key) < 0) {
+        PyObject *slot = key == Py_None || key == Py_Ellipsis
+                             ? Py_BuildValue("[O]", key)
+                             : Py_NewRef(!key ? Py_None : key == removed ? Py_Ellipsis : key);
+        if (slot == NULL || PyList_Append(slots, slot) < 0) {
             Py_CLEAR(slots);
         }
+        Py_XDECREF(slot);
     }
     return slots;
 }
@@ -51,6 +55,7 @@ static PyObject *arrange(PyObject *module, PyObject *args) {
         if (key == Py_Ellipsis) {
             table[at] = (setentry){removed, -1};
         } else if (key != Py_None) {
+            key = PyList_CheckExact(key) && PyList_GET_SIZE(key) ? PyList_GET_ITEM(key, 0) : key;
             table[at] = (setentry){Py_NewRef(key), PyObject_Hash(key)};
             used++;
         }

@@ -11,8 +11,9 @@ import functools
 import gc
 import inspect
 import itertools
+import operator
 import sys
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -136,14 +137,14 @@ class _Comparison:
         return self._named(type(old), reducers.attributes(old), reducers.attributes(new))
 
     def _newly_set(self, old: Any, new: Any) -> str | None:
-        """What looks like a cache may have been set through a property, as `_attrs` is."""
+        """What looks like a cache may have been set by a property or a setter, as `_attrs` is."""
         before, pairs = reducers.attributes(old), []
         for name, value in reducers.attributes(new).items():
             if value is None or before.get(name) is not None or not str(name).startswith("_"):
                 continue
-            if getattr(inspect.getattr_static(type(old), name[1:], None), "fset", None):
+            for subject, read in _settings_in(type(old), name):
                 with contextlib.suppress(Exception):  # Then there was nothing to read before.
-                    pairs.append((f".{name[1:]}", getattr(old, name[1:]), getattr(new, name[1:])))
+                    pairs.append((f".{subject}", read(old), read(new)))
         return self._first(pairs)
 
     def _named(self, cls: type, old: dict[Any, Any], new: dict[Any, Any]) -> str | None:
@@ -208,6 +209,19 @@ def _settle(reduction: Any) -> Any:
     return arguments, {} if state is None else state, list(items or ()), list(pairs or ())
 
 
+@functools.cache
+def _settings_in(cls: Any, attribute: str) -> list[tuple[str, Callable[[Any], Any]]]:
+    """Return the settings that a private attribute is named after, each with its reader."""
+    if getattr(inspect.getattr_static(cls, attribute[1:], None), "fset", None):
+        return [(attribute[1:], operator.attrgetter(attribute[1:]))]
+    subjects = (name[4:] for name in dir(cls) if name.startswith("set_"))
+    return [
+        (each, operator.methodcaller(f"get_{each}"))
+        for each in subjects
+        if attribute.endswith(f"_{each}") and hasattr(cls, f"get_{each}")
+    ]
+
+
 def _is_of_code(key: Any) -> bool:
     """What a library notes under a module's name or a class is the same for whichever task."""
     if type(key) is str:
@@ -269,7 +283,9 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
 def _pandas_labels(frame: Any) -> object:
     """Return what `equals` passes over."""
     axes = [([*axis.names], str(axis.dtype), getattr(axis, "freqstr", None)) for axis in frame.axes]
-    return axes, frame.attrs, frame.name if frame.ndim == 1 else None
+    dtypes = [*(frame.dtypes if frame.ndim > 1 else [frame.dtype]), *(a.dtype for a in frame.axes)]
+    categories = [list(each.categories) for each in dtypes if each.name == "category"]
+    return axes, categories, frame.attrs, frame.name if frame.ndim == 1 else None
 
 
 def _date_labels(dates: Any) -> object:
