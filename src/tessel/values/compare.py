@@ -15,7 +15,7 @@ import operator
 import sys
 from collections.abc import Callable, Container, Iterable
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -23,6 +23,7 @@ from tessel.values import (
     arrays,
     codec,
     definitions,
+    finalizers,
     gaps,
     hooks,
     lazy,
@@ -32,8 +33,8 @@ from tessel.values import (
 )
 from tessel.values.catalog import catalog
 from tessel.values.encoder import can_travel, in_order
-from tessel.values.errors import CannotTravel
-from tessel.values.modules import is_user_class
+from tessel.values.errors import CannotTravel, Unfit
+from tessel.values.modules import is_installed_class, is_user_class
 from tessel.values.nodes import ATOMS
 from tessel.values.parts import is_stream, parts
 
@@ -42,19 +43,35 @@ _VIEWS: tuple[type, ...] = type({}.keys()), type({}.values()), type({}.items())
 _BAGS = "types", "argparse"  # Their classes hold the user's own attributes.
 
 
-def difference(old: Any, new: Any, foreign: Container[int] = ()) -> str | None:
-    """Return the path, such as `.grid[3]`, to a change. Ids in `foreign` are not looked into."""
+class Change(NamedTuple):
+    path: str  #: Such as `.grid[3]`.
+    #: Whether it lies in a library's object, which may change itself as it is read.
+    may_be_unmeant: bool
+
+    def classify(self, misuse: Exception) -> Exception:
+        return Unfit(str(misuse)) if self.may_be_unmeant else misuse
+
+
+def change_between(old: Any, new: Any, foreign: Container[int] = ()) -> Change | None:
+    """Ids in `foreign` are not looked into."""
     try:
-        return _Comparison(foreign).values(old, new)
+        path = (comparison := _Comparison(foreign)).values(old, new)
     except CannotTravel:
-        return ""
+        path = ""
+    return None if path is None else Change(path, comparison.may_be_unmeant)
+
+
+def difference(old: Any, new: Any, foreign: Container[int] = ()) -> str | None:
+    """Return the path to a change."""
+    return change.path if (change := change_between(old, new, foreign)) else None
 
 
 class _Comparison:
     def __init__(self, foreign: Container[int]) -> None:
-        self._foreign = foreign
+        self._foreign, self.may_be_unmeant = foreign, False
         self._seen: dict[tuple[int, int], tuple[Any, Any]] = {}
         self._in_private = False  # Whether it is inside a private attribute of a library's object.
+        self._in_pickle = False  # Or inside what such an object has handed over to be pickled.
 
     def values(self, old: Any, new: Any) -> str | None:
         cls = type(old)
@@ -85,9 +102,20 @@ class _Comparison:
             return self.values(*gc.get_referents(old, new))
         if reducers.has_users_pickle(cls):
             return self._unabridged(old, new)
-        found = self._attributes(old, new) if reducers.is_plain(cls) else self._reduced(old, new)
+        return self._instances(old, new)
+
+    def _instances(self, old: Any, new: Any) -> str | None:
+        try:
+            found = (self._attributes if reducers.is_plain(type(old)) else self._reduced)(old, new)
+        except CannotTravel:
+            found = ""
         found = self._newly_set(old, new) if found is None else found
-        return None if found is None or _library_finds_equal(old, new) else found
+        if found is None or _library_finds_equal(old, new):
+            self.may_be_unmeant = False
+            return None
+        if is_installed_class(type(old)):  # The outermost decides. Tables hold the user's data.
+            self.may_be_unmeant = not (hasattr(type(old), "__setitem__") or is_stream(old))
+        return found
 
     def _first(self, pairs: Iterable[tuple[str, Any, Any]]) -> str | None:
         for step, old, new in pairs:
@@ -103,6 +131,8 @@ class _Comparison:
     def _entries(self, old: dict[Any, Any], new: dict[Any, Any]) -> str | None:
         if self._in_private:
             new = {key: item for key, item in new.items() if key in old or not _is_of_code(key)}
+        if self._in_pickle:  # It may leave out a table's entries, and not the table.
+            new = {k: item for k, item in new.items() if type(item) is not dict or item or k in old}
         if self._items(list(old), list(new)) is not None:
             return next((f"[{key!r}]" for key in old.keys() ^ new.keys()), "")
         return self._first(
@@ -188,8 +218,18 @@ class _Comparison:
         return None
 
     def _reduced(self, old: Any, new: Any) -> str | None:
+        cls, outer = type(old), self._in_pickle
         before, after = (_settle(reducers.reduce(value)) for value in (old, new))
-        return self._parts(type(old), before, after)
+        self._in_pickle = is_installed_class(cls) and not hasattr(cls, "__setitem__")
+        try:
+            seen, found = len(self._seen), self._parts(cls, before, after)
+            if found is not None and reducers.hides_its_state(cls) and _has_raw_memory(before):
+                while len(self._seen) > seen:
+                    self._seen.popitem()
+                found = self._parts(cls, before, _without_addresses(before, after, _of_a_copy(old)))
+        finally:
+            self._in_pickle = outer
+        return found
 
     def _parts(self, cls: type, old: Any, new: Any) -> str | None:
         """Compare parts of reductions, where a dict holds attributes."""
@@ -207,6 +247,32 @@ def _settle(reduction: Any) -> Any:
         return reduction
     _, arguments, state, items, pairs = (*reduction, None, None, None)[:5]
     return arguments, {} if state is None else state, list(items or ()), list(pairs or ())
+
+
+def _has_raw_memory(part: Any) -> bool:
+    if type(part) is tuple:
+        return any(map(_has_raw_memory, part))
+    return type(part) is bytes or (type(part) is np.ndarray and part.dtype.char in "ScB")
+
+
+def _of_a_copy(value: Any) -> Any:
+    with finalizers.sparing():
+        return _settle(reducers.reduce(codec.decode(b"".join(codec.Encoding([value]).pieces()))[0]))
+
+
+def _without_addresses(old: Any, new: Any, copy: Any) -> Any:
+    """Return a new reduction with the old one's words, wherever a mere copy has others too."""
+    if not type(old) is type(new) is type(copy):
+        return new
+    if type(old) is tuple and len(old) == len(new) == len(copy):
+        return tuple(map(_without_addresses, old, new, copy))
+    is_array = type(old) is np.ndarray and _has_raw_memory(old)
+    raw = [e.tobytes() if is_array else e for e in (old, new, copy)]
+    if type(raw[0]) is not bytes or len({*map(len, raw)}) > 1 or len(raw[0]) % np.intp().itemsize:
+        return new
+    before, after, other = (np.frombuffer(each, np.intp) for each in raw)
+    data = np.where(before == other, after, before).tobytes()
+    return np.frombuffer(data, new.dtype).reshape(new.shape) if is_array else data
 
 
 @functools.cache
@@ -274,7 +340,8 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
         return repr(old) == repr(new)
     if home.startswith("xarray") and hasattr(old, "identical"):
         same_labels = difference(_xarray_labels(old), _xarray_labels(new)) is None
-        return same_labels and bool(old.identical(new))
+        is_lazy = not getattr(new, "_in_memory", True)  # Asking would load it.
+        return same_labels and bool(old.identical(new.copy() if is_lazy else new))
     if home.startswith("sklearn.neighbors") and hasattr(old, "get_tree_stats"):
         return difference(old.get_arrays(), new.get_arrays()) is None  # It counts its queries.
     return False

@@ -230,10 +230,7 @@ class Watch:
 
     def __set__(self, instance: Any, value: Any) -> None:
         hooks.setting_attribute(instance, self._name, value, _reader())
-        if hasattr(type(hidden := self._hidden()), "__set__"):
-            hidden.__set__(instance, value)
-        else:
-            vars(instance)[self._name] = value
+        self._write(instance, value)
         is_refilled = (gap := _gaps.get((id(instance), self._name))) and gap.error in errors.raised
         if not (gap and is_refilled) or _can_stand_in(value, gap, _reader()):
             close(instance, self._name)
@@ -248,8 +245,14 @@ class Watch:
 
     def _hidden(self) -> Any:
         found = (vars(base).get(self._name, ABSENT) for base in self._cls.__mro__)
-        plain = (e.under.get(self._name, ABSENT) if type(e) is Watch else e for e in found)
+        plain = (e.under.get(self._name, ABSENT) if issubclass(type(e), Watch) else e for e in found)
         return next((each for each in plain if each is not ABSENT), ABSENT)
+
+    def _write(self, instance: Any, value: Any) -> None:
+        if hasattr(type(hidden := self._hidden()), "__set__"):
+            hidden.__set__(instance, value)
+        else:
+            vars(instance)[self._name] = value
 
     def _read(self, instance: Any, owner: type) -> Any:
         if self._is_plain and instance is not None and self._name in (own := dict_of(instance)):

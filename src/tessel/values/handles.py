@@ -9,7 +9,8 @@ import functools
 import gc
 import io
 import os
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -32,11 +33,22 @@ def reduce_manager(manager: Any) -> tuple[Any, ...]:
     opener, args, mode, kwargs, lock, *_ = manager.__getstate__()
     if type(opener) is functools.partial and opener.func is _open_when_there:
         opener = opener.args[0]
-    is_open = mode == "r" and manager._key in manager._cache and args and type(args[0]) is str
-    can_carry = is_open and str(getattr(opener, "__module__", "")).startswith(_OPEN_FROM_MEMORY)
+    is_read = mode == "r" and is_open(manager) and args and type(args[0]) is str
+    can_carry = is_read and str(getattr(opener, "__module__", "")).startswith(_OPEN_FROM_MEMORY)
     if can_carry and (content := _content_if_removed(args[0])) is not None:
         opener = functools.partial(_open_content, opener, content)
     return _make_manager, (type(manager), opener, args, mode, dict(kwargs), lock)
+
+
+def is_open(manager: Any) -> bool:
+    return manager._key in manager._cache
+
+
+def scripts_managers(objects: Sequence[Any]) -> list[Any]:
+    """Return those of files that the script itself has opened by name."""
+    cls = getattr(sys.modules.get("xarray.backends.file_manager"), "CachingFileManager", None)
+    found = (each for each in objects if type(each) is cls and each._args) if cls else ()
+    return [e for e in found if type(e._args[0]) is str and type(e._opener) is not functools.partial]
 
 
 def reduce_locks(combined: Any) -> tuple[Any, ...]:

@@ -87,7 +87,7 @@ def _open_parts(value: Any) -> list[Any]:
         return [] if value.refs.has_reference() else [value.values, *parts_of(value.values)]
     if _library[cls] == "pandas" and hasattr(cls, "iloc"):
         return [value.attrs, *_inside(value.attrs), *value.axes]  # Axes are renamed in place.
-    if _library[cls] != "xarray" or cls.__name__ not in ("Variable", "Dataset"):
+    if _library[cls] != "xarray" or not hasattr(cls, "_encoding"):
         return []
     notes = [part for part in (value._attrs, value._encoding) if type(part) is dict]
     return [value, *notes, *_inside(value._attrs)]

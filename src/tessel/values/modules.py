@@ -123,6 +123,12 @@ def is_user_class(cls: type) -> bool:
     return module is None or is_user_module(module)
 
 
+@by_class
+def is_installed_class(cls: type) -> bool:
+    package = str(cls.__module__).partition(".")[0]
+    return package not in sys.stdlib_module_names and not is_user_class(cls)
+
+
 def find_import(value: Any, name: str | None = None) -> tuple[str, str] | None:
     """Return the library module and the name under which every node can find `value`."""
     name = name or getattr(value, "__qualname__", None) or getattr(value, "__name__", None)

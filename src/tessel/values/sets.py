@@ -26,7 +26,7 @@ def table_of(value: Any, items: list[Any], *, only_of_numbers: bool) -> tuple[An
     A table with no free slot gives only the order.
     """
     are_numbers = all(map(_hashes_alike, items))
-    if only_of_numbers and not are_numbers:
+    if not are_numbers and (only_of_numbers or len(items) == 1):
         return ()
     positions = {id(item): at for at, item in enumerate(items)}
     if not are_numbers:
@@ -89,7 +89,7 @@ def _hashes_by_address(item: Any) -> bool:
     cls: Any = type(item)
     if cls in (tuple, frozenset):
         return any(map(_hashes_by_address, item))
-    return item is not None and cls.__hash__ is object.__hash__
+    return item is not None and item is not ... and cls.__hash__ is object.__hash__
 
 
 def dump_code(code: CodeType, version: int = marshal.version) -> bytes:

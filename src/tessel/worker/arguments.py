@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tessel.protocol.work import Call
-from tessel.values import arrays, codec, defaults, definitions, places
-from tessel.values.compare import difference
+from tessel.values import arrays, codec, defaults, definitions, forms, hooks, places
+from tessel.values.compare import change_between, difference
 from tessel.values.decoder import Decoder
 from tessel.values.errors import TaskMisuse
 from tessel.values.joins import Spot
@@ -55,7 +55,7 @@ class Arguments(Decoder):
         *("_before", "_call", "_counts", "_first", "_groups", "_held", "_inputs", "_kept"),
         *("_own", "_paths", "_program", "_snapshot", "_versions", "_written", "_writing"),
         *("args", "bound", "function", "has_live", "kwargs", "mapped", "writes"),
-        *("_carried", "_read_tables", "_spill", "_taken", "_traced", "defaults"),
+        *("_carried", "_read_tables", "_spill", "_taken", "_traced", "_unsettled", "defaults"),
     )
 
     def __init__(self, call: Call, program: Program, versions: Versions, paths: Any) -> None:
@@ -134,11 +134,12 @@ class Arguments(Decoder):
         if self._program.compared and self._groups:
             self._refuse_copies()
         own = self.objects[self._own :]
-        self._snapshot = self._before = None
+        self._snapshot = self._before = self._unsettled = None
         if own and self.flat == len(own):
             self._before = marshal.dumps(own, MARSHAL_VERSION)
         elif own:
             self._snapshot = Snapshot(self._values(), self._foreign(), self.mapped)
+            self._unsettled = forms.unsettled(self.objects, self._own)
             own += arrays.bases(own)
         own += self.wrappers
         for kept in self._kept.values():
@@ -166,6 +167,8 @@ class Arguments(Decoder):
             if type(kept) is Loaded and not kept.snapshot.holds():
                 self._traced.append(kept.key)
                 self._compare_input(kept)
+        if self._unsettled:
+            hooks.tell(forms.EVENT, {at: forms.of(self.objects[at]) for at in self._unsettled})
 
     def may_have_kept(self) -> bool:
         """Return whether anything new refers to an object that the task may only read."""
@@ -365,14 +368,14 @@ class Arguments(Decoder):
         for (_, old, _), (name, new, is_argument) in zip(
             untouched.named(), self.named(), strict=True
         ):
-            if (path := difference(old, new, foreign)) is not None:
-                raise changed_read(name, path, is_argument=is_argument)
+            if change := change_between(old, new, foreign):
+                raise change.classify(changed_read(name, change.path, is_argument=is_argument))
 
     def _compare_input(self, loaded: Loaded) -> None:
         untouched = codec.decode(self._versions.read(loaded.version))
         for old, new in zip(untouched, loaded.group, strict=True):
-            if (path := difference(old, new)) is not None:
-                raise self._blame(loaded, new, path)
+            if change := change_between(old, new):
+                raise change.classify(self._blame(loaded, new, change.path))
 
     def _blame(self, loaded: Loaded, changed: Any, path: str) -> Exception:
         """Return an error that names the argument through which the task reached an input."""

@@ -1,0 +1,107 @@
+"""Giving the script's objects the forms in which reading tasks leave them; see `values.forms`.
+
+That is put off until an object is next used, by the script or by a call. If the reading call has
+not ended by then, it is presumed to do as its task last did, and a wrong guess is `Unfit`. Only a
+task's first such call is waited for.
+"""
+
+import threading
+import weakref
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from tessel.client.link import Link
+from tessel.usercode.gating import sources
+from tessel.usercode.sites import Site
+from tessel.values import _audit, forms, gaps, hooks
+from tessel.values.errors import Unfit
+from tessel.values.modules import is_user_class
+
+
+class _Reading:
+    """One call's use of one object, which it does not keep alive."""
+
+    def __init__(self, value: Any, ticket: int, site: Site, place: int, mark: object) -> None:
+        self.ticket, self.site, self.cls, self.mark = ticket, site, type(value), mark
+        self.role = getattr(site.function, "__code__", site), self.cls, place
+        self.before = forms.of(value)
+        self.after: int | None = None  #: As the call has told, or as has been presumed.
+
+
+class Forms:
+    def __init__(self, link: Link, refuse: Callable[[Unfit, int], None]) -> None:
+        self._link, self._refuse, self._lock = link, refuse, threading.RLock()
+        self._latest: dict[int, _Reading] = {}  # By the object's id, until it is next used.
+        self._untold: dict[int, dict[int, _Reading]] = {}  # By ticket, and the object's number.
+        self._habits: dict[object, int] = {}  # By role, the form that it was last given.
+        hooks.catch_up_forms = self._catch_up
+
+    def note_call(self, ticket: int, site: Site, objects: Sequence[Any], written: int) -> None:
+        for place, number in enumerate(forms.unsettled(objects, written)):
+            value = objects[number]
+            reading = _Reading(value, ticket, site, place, self._mark_of(value))
+            self._latest[id(value)] = self._untold.setdefault(ticket, {})[number] = reading
+            for name in forms.family(reading.cls).attributes:
+                _Watch.install(reading.cls, name)
+
+    def hear(self, ticket: int, left: dict[int, int]) -> None:
+        """Take the forms in which a call has left its objects, by number."""
+        for number, each in self._untold.pop(ticket, {}).items():
+            form = left.get(number, each.before)
+            with self._lock:
+                presumed, each.after = each.after, form
+                self._habits[each.role] = form if form > each.before else forms.FIRST
+            if presumed not in (None, form):
+                problem = (
+                    f"only some calls of {each.site.name} rearrange a {each.cls.__name__} that"
+                    f" they read. {forms.family(each.cls).cure} before the call"
+                )
+                self._refuse(Unfit(problem, [each.site.number]), each.site.number)
+
+    def _catch_up(self, objects: Sequence[Any]) -> bool:
+        if not self._latest or _audit.depth_of(None):
+            return False
+        return any([self._give_form(each) for each in objects if id(each) in self._latest])  # noqa: C419
+
+    def _give_form(self, value: Any) -> bool:
+        reading = self._latest.pop(id(value), None)
+        if reading is None or (type(reading.mark) is list and reading.mark != self._mark_of(value)):
+            return False
+        if reading.role not in self._habits and _is_likely(reading.cls):
+            self._link.wait(reading.ticket)
+        with self._lock:
+            if reading.after is None and self._link.settled <= reading.ticket:
+                reading.after = max(reading.before, self._habits.get(reading.role, forms.FIRST))
+        if reading.after is None or reading.after == reading.before:
+            return False
+        forms.family(reading.cls).give(value, reading.after)
+        return True
+
+    def _mark_of(self, value: Any) -> object:
+        """Return what tells an object from a later one at its address."""
+        if type(value).__weakrefoffset__:
+            key = id(value)
+            return weakref.ref(value, lambda _: self._latest.pop(key, None))
+        return [id(getattr(value, name, None)) for name in forms.family(type(value)).attributes]
+
+
+def _is_likely(cls: type) -> bool:
+    return any(forms.family(cls).hint in text for text in ["", *sources.texts.values()])
+
+
+class _Watch(gaps.Watch):
+    is_tessels = True  # And so no change that the script has made to a library.
+
+    @classmethod
+    def install(cls, owner: type, name: str) -> None:
+        owner = next(c for c in owner.__mro__ if forms.family_of[c] and not is_user_class(c))
+        if type(vars(owner).get(name)) is not cls:
+            type.__setattr__(owner, name, cls(owner, name))
+
+    def __get__(self, instance: Any, owner: type) -> Any:
+        hooks.catch_up_forms([instance])
+        return self._read(instance, owner)
+
+    def __set__(self, instance: Any, value: Any) -> None:
+        hooks.catch_up_forms([instance])
+        self._write(instance, value)
