@@ -97,7 +97,8 @@ run()
             day.command("discard", job["id"])
 
 
-def test_a_quantity_is_refused_if_its_registry_redefines_a_unit():
+def test_a_tasks_quantity_is_refused_if_its_registry_redefines_a_unit(monkeypatch):
+    monkeypatch.setattr("tessel.values.hooks.in_worker", True)
     units = pytest.importorskip("pint").UnitRegistry()
     reducers.reduce(2 * units.year)
     units.define("year = 360 * day")

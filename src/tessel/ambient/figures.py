@@ -174,6 +174,8 @@ def _tell(event: str, manager: Any, *details: Any) -> None:
 
 def _tell_form(manager: Any) -> None:
     """Tell what `clf` leaves as it is."""
+    if getattr(manager, "_tessel_token", "") == _GIVEN:  # It may be only half decoded.
+        return
     figure = manager.canvas.figure
     parts = figure.get_size_inches(), figure.dpi, figure.get_facecolor()
     _tell("form", manager, (*map(str, parts), type(figure.get_layout_engine()).__name__))

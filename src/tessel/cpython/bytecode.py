@@ -159,5 +159,5 @@ def _passed(steps: list[dis.Instruction]) -> Iterator[str]:
             called = before.opname == "PUSH_NULL"
         called = called or step.opname == "LOAD_METHOD" or "NULL" in step.argrepr
         ends = after.opname not in _ATTRIBUTE_LOADS and after.opname != "PUSH_NULL"
-        if step.opcode in dis.hasname and ends and not called:
+        if (step.opcode in dis.hasname or step.opname == "LOAD_DEREF") and ends and not called:
             yield step.argval

@@ -5,7 +5,9 @@
 #define MAX_DEPTH 32
 #define LARGE 1024
 
-static PyObject *has_copies, *is_users, *check_pair, *check_id, *FILE_NAME;
+#define MOST_HASHES (1 << 17) /* As in `identity`. */
+
+static PyObject *has_copies, *is_users, *check_pair, *check_id, *addresses, *FILE_NAME;
 static PyCFunction plain_id;
 
 static int ask(PyObject *facts, PyObject *key) {
@@ -14,14 +16,15 @@ static int ask(PyObject *facts, PyObject *key) {
     return fact ? fact == Py_True : -1;
 }
 
+static int is_asked_by_user(void) {
+    PyObject *names = PyEval_GetGlobals();
+    PyObject *file = names ? PyDict_GetItem(names, FILE_NAME) : NULL;
+    return file && PyUnicode_CheckExact(file) ? ask(is_users, file) : names != NULL;
+}
+
 static int is_checked(PyObject *value) {
     int status = ask(has_copies, (PyObject *)Py_TYPE(value));
-    PyObject *names = status > 0 ? PyEval_GetGlobals() : NULL;
-    if (names == NULL) {
-        return Py_MIN(status, 0);
-    }
-    PyObject *file = PyDict_GetItem(names, FILE_NAME);
-    return file && PyUnicode_CheckExact(file) ? ask(is_users, file) : 1;
+    return status > 0 ? is_asked_by_user() : status;
 }
 
 static PyObject *compare(PyObject *const *pair, Py_ssize_t count, int wants_same) {
@@ -54,7 +57,14 @@ static PyObject *checked_id(PyObject *module, PyObject *value) {
     int status = is_mutable || !Py_IsInitialized() ? 0 : is_checked(value);
     PyObject *result = status > 0 ? PyObject_CallOneArg(check_id, value) : NULL;
     Py_XDECREF(result);
-    return status && !result ? NULL : plain_id(module, value);
+    PyObject *address = status && !result ? NULL : plain_id(module, value);
+    if (address && is_mutable && Py_IsInitialized() && PySet_GET_SIZE(addresses) <= MOST_HASHES) {
+        status = is_asked_by_user();
+        if (status < 0 || (status && PySet_Add(addresses, address) < 0)) {
+            Py_CLEAR(address);
+        }
+    }
+    return address;
 }
 
 /* The function stays the same object, so that every name for it is checked. */
@@ -67,9 +77,9 @@ static void redirect(PyObject *function, PyMethodDef *own, PyCFunction code) {
 static PyObject *install(PyObject *module, PyObject *args) {
     static PyMethodDef own[3];
     PyObject *id, *is, *is_not;
-    if (!PyArg_ParseTuple(args, "OOOOO!O!O!", &has_copies, &is_users, &check_pair, &check_id,
-                          &PyCFunction_Type, &id, &PyCFunction_Type, &is, &PyCFunction_Type,
-                          &is_not)) {
+    if (!PyArg_ParseTuple(args, "OOOOO!O!O!O!", &has_copies, &is_users, &check_pair, &check_id,
+                          &PySet_Type, &addresses, &PyCFunction_Type, &id, &PyCFunction_Type, &is,
+                          &PyCFunction_Type, &is_not)) {
         return NULL;
     }
     Py_INCREF(args);

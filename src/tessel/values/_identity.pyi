@@ -6,9 +6,13 @@ def install(
     is_users: Mapping[str, bool],
     check_pair: Callable[[Any, Any], None],
     check_id: Callable[[Any], None],
+    addresses: set[int],
     *functions: object,
 ) -> None:
-    """Have `id`, `is_` and `is_not` call a check if a user's file gives them such a class."""
+    """Have `id`, `is_` and `is_not` call a check if a user's file gives them such a class.
+
+    The ids that such a file takes of mutable objects go into `addresses`.
+    """
 
 def is_one(pair: object, /) -> bool:
     """Do as `is_` then does."""

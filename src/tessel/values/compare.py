@@ -322,7 +322,7 @@ def is_cache(cls: type, name: str, before: Any) -> bool:
 
 
 def _library_finds_equal(old: Any, new: Any) -> bool:
-    """Ask libraries that rearrange an object's insides when it is read."""
+    """Ask libraries that rearrange an object's insides when it is read; see `forms`."""
     home = type(old).__module__
     if home.startswith("scipy.sparse") and hasattr(old, "tocsr"):
         pair = [matrix.tocsr(copy=True) for matrix in (old, new)]
@@ -336,6 +336,8 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
     if home.startswith("pandas") and hasattr(old, "asi8"):  # Dates, which keep their fields.
         same_labels = difference(_date_labels(old), _date_labels(new)) is None
         return same_labels and arrays.have_same_items(old.asi8, new.asi8)
+    if home.startswith("polars.") and hasattr(type(old), "n_chunks"):
+        return codec.fingerprint(old.rechunk()) == codec.fingerprint(new.rechunk())
     if home.startswith("cftime") and hasattr(old, "calendar"):  # So do these.
         return repr(old) == repr(new)
     if home.startswith("xarray") and hasattr(old, "identical"):

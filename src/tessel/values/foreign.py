@@ -6,6 +6,7 @@ to a resumed run, and a node with another build refuses it.
 
 import ctypes
 import functools
+import operator
 import os
 from pathlib import Path
 from typing import Any
@@ -62,6 +63,16 @@ def _locate(name: Any) -> tuple[str | None, int | None]:
 def _signature(function: Any) -> tuple[Any, ...]:
     arguments = function.argtypes and tuple(map(_portable, function.argtypes))
     return arguments, _portable(function.restype), function.errcheck
+
+
+def recipe_for_type(kind: Any) -> tuple[Any, ...] | None:
+    """Return a function and its arguments, if they give this very type of array of C's numbers."""
+    if type(kind) is not type(ctypes.Array) or kind.__base__ is not ctypes.Array:
+        return None
+    item = kind._type_
+    is_built_in = getattr(ctypes, item.__name__, None) is item or recipe_for_type(item)
+    is_same = is_built_in and item * kind._length_ is kind
+    return (operator.mul, item, kind._length_) if is_same else None
 
 
 def _portable(kind: Any) -> Any:

@@ -1,7 +1,9 @@
 """Objects that a mere read can put in another *form*, with equal contents but other later results.
 
 A solver sorts a sparse matrix, and so changes the order of its sums. `load` joins a variable's
-chunks. A masked array of integers fixes its fill value, which arrays made from it then inherit.
+chunks, and `to_pandas` a polars table's. A masked array of integers fixes its fill value, which
+arrays made from it then inherit.
+
 Forms are numbered, and only rise. A worker tells which ones a call has left, and
 `objects.sharing.forms` gives them to the script's own objects.
 """
@@ -32,6 +34,10 @@ def _form_of_matrix(matrix: Any) -> int:
     return LAST if twin.has_canonical_format else _SORTED if twin.has_sorted_indices else FIRST
 
 
+def _columns_of(table: Any) -> Any:
+    return table.get_columns() if hasattr(type(table), "get_columns") else [table]
+
+
 _MATRICES = Family(
     ("data", "indices", "indptr", "coords"),
     _form_of_matrix,
@@ -44,6 +50,13 @@ _VARIABLES = Family(
     lambda variable, _: variable.load(),
     "Call load() on it",
     ".load()",
+)
+_TABLES = Family(
+    ("_df", "_s"),
+    lambda table: FIRST if any(each.n_chunks() > 1 for each in _columns_of(table)) else LAST,
+    lambda table, _: vars(table).update(vars(table.rechunk())),
+    "Call rechunk() on it",
+    ".to_",
 )
 _MASKED = Family(
     ("_fill_value",),
@@ -62,6 +75,8 @@ def family_of(cls: type) -> Family | None:
         return _MATRICES
     if is_a("xarray", "Variable"):
         return _VARIABLES
+    if str(cls.__module__).startswith("polars.") and hasattr(cls, "n_chunks"):
+        return _TABLES
     return _MASKED if is_a("numpy.ma", "MaskedArray") else None
 
 

@@ -74,6 +74,7 @@ have_arrived: Callable[[list[Any]], bool] = lambda atoms: (  # noqa: E731
     bool(arrived.hashes) and all(atom in arrived for atom in atoms)
 )
 refusal: Callable[[str], BaseException] = errors.misuse  #: One that stands if it is caught.
+addresses = _Seen()  #: Those of mutable objects, as the user's code has had them from `id`.
 merged_tuples: set[int] = set()  #: The same for `tuples`, by id.
 #: The shapes of the `tuples` that were decoded, and of those let go while the script had them.
 decoded_shapes, dropped_shapes = _Seen(), _Seen()
@@ -116,7 +117,7 @@ def _show_originals(module: Any) -> None:
 
 
 def _has_copies(cls: type) -> bool:
-    is_numpys = cls.__module__.startswith("numpy") and hasattr(cls, "itemsize")
+    is_numpys = str(cls.__module__).startswith("numpy") and hasattr(cls, "itemsize")
     if is_numpys:
         return cls.__hash__ is not None
     return issubclass(cls, _COPIED) and not issubclass(cls, bool | enum.Enum)
@@ -237,5 +238,5 @@ def _check_id(value: Any) -> None:
 
 _is_checked = ByClass(lambda cls: _has_copies(cls) or _is_array(cls))
 _identity.install(
-    _is_checked, _UsersFiles(), check_pair, _check_id, id, operator.is_, operator.is_not
+    _is_checked, _UsersFiles(), check_pair, _check_id, addresses.hashes, id, operator.is_, operator.is_not
 )

@@ -5,6 +5,7 @@ import gc
 import itertools
 import operator
 import sys
+import weakref
 from collections import Counter
 from collections.abc import Callable, Sequence
 from types import CellType, FunctionType
@@ -13,14 +14,14 @@ from typing import Any
 import numpy as np
 
 from tessel.cpython.instances import own_dict
-from tessel.values import hooks
+from tessel.values import hooks, identity
 from tessel.values.by_class import ByClass
 from tessel.values.codec import TOO_DEEP, WHOLE, is_bare
 from tessel.values.encoder import Encoder
 from tessel.values.errors import CannotTravel
 from tessel.values.garbage import TRIALS, confirmed
 from tessel.values.marks import Apply, Blank, Recorder, Ref
-from tessel.values.modules import is_user_class
+from tessel.values.modules import is_installed_class, is_user_class
 from tessel.values.nodes import ATOMS
 
 SEALING_LIBRARIES = ("pandas", "xarray")
@@ -63,6 +64,7 @@ def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]
         if id(value) in held
         or (isinstance(value, np.ndarray) and value.base is not None)
         or _has_finalizer[type(value)]
+        or _is_known_indirectly(value)
     ]
     if any(_library[type(value)] in SEALING_LIBRARIES for value in inside):
         inside = []  # So that its references are not counted.
@@ -107,6 +109,11 @@ def _with_other_views(objects: list[Any]) -> set[int]:
     views = [value for value in objects if type(value) is np.ndarray and value.base is not None]
     ours = Counter(id(view.base) for view in views)
     return {id(view) for view in views if sys.getrefcount(view.base) > 1 + ours[id(view.base)]}
+
+
+def _is_known_indirectly(value: Any) -> bool:
+    is_weakly_held = weakref.getweakrefcount(value) and not is_installed_class(type(value))
+    return bool(is_weakly_held) or id(value) in identity.addresses
 
 
 def _has_identity(value: Any) -> bool:

@@ -5,7 +5,7 @@ import sys
 import types
 from typing import Any
 
-from tessel.values.modules import by_class, find_import, is_user_module
+from tessel.values.modules import by_class, find_compiled, find_import, is_user_module
 
 Name = tuple[str, str]  #: A module, and a dotted name in it. An empty one is the module itself.
 
@@ -49,7 +49,9 @@ def find_definition(value: Any) -> Name | None:
         return None
     if type(value) is type and value in _BUILTIN_TYPES:
         return "types", _BUILTIN_TYPES[value]
-    return find_import(value)
+    if (found := find_import(value)) or not isinstance(value, type):
+        return found
+    return find_compiled(value) if value.__module__ == "builtins" else None  # It names no module.
 
 
 @by_class
@@ -59,6 +61,7 @@ def _instances(cls: type) -> dict[int, tuple[Name, Any]]:
     if module is None or is_user_module(module):
         return {}
     owner = any(home == name or (name[-1] == "." and home.startswith(name)) for name in _OWNERS)
+    owner |= any(base.__name__ == "MaskedConstant" for base in cls.__mro__)  # No copy has its class.
     return {
         id(value): ((home, name), value)
         for name, value in reversed(vars(module).items())

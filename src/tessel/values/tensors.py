@@ -4,14 +4,23 @@ A graph cannot travel. So a result that had one arrives with a stump, which refu
 differentiated, and an argument that has one keeps its call in the script.
 """
 
+import bisect
 import ctypes
 import functools
 import sys
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
 
 from tessel.values.errors import TaskMisuse
 
 NAMES = "torch.Tensor", "torch.nn.parameter.Parameter"
+_HOOKS = {
+    "register_hook": "_backward_hooks",
+    "register_post_accumulate_grad_hook": "_post_accumulate_grad_hooks",
+}
 
 
 def is_tensor(value: Any) -> bool:
@@ -26,6 +35,33 @@ def is_dense(tensor: Any) -> bool:
 
 def has_graph(tensor: Any) -> bool:
     return tensor.grad_fn is not None and not hasattr(tensor.grad_fn, "is_stump")
+
+
+def hooks_of(tensor: Any) -> tuple[tuple[str, Any], ...]:
+    """Return each after the name of the method that registers it."""
+    tables = ((method, getattr(tensor, name, None)) for method, name in _HOOKS.items())
+    return tuple((method, hook) for method, table in tables if table for hook in table.values())
+
+
+def share_memory(made: Sequence[Any], given: Sequence[Any]) -> bool:
+    """Say whether a new tensor or array lies in a given one, where at least one is a tensor."""
+    known = set(map(id, given))
+    new = [each for each in made if id(each) not in known]
+    for tensors, others in (new, given), (given, new):
+        spans = sorted(_spans(filter(is_tensor, tensors)))  # Two storages overlap only if equal.
+        for low, high in _spans(others) if spans else ():
+            if (at := bisect.bisect_left(spans, (high, 0))) and spans[at - 1][1] > low:
+                return True
+    return False
+
+
+def _spans(values: Iterable[Any]) -> Iterator[tuple[int, int]]:
+    for each in values:
+        if type(each) is np.ndarray and each.size:
+            yield byte_bounds(each)
+        elif is_tensor(each) and is_dense(each) and each.numel():
+            storage = each.untyped_storage()
+            yield storage.data_ptr(), storage.data_ptr() + storage.nbytes()
 
 
 def is_alone(tensor: Any) -> bool:
@@ -47,7 +83,7 @@ def reduce(tensor: Any) -> Any:
         arguments = content, tensor.dtype, layout, type(tensor.grad_fn).__name__
         return _with_stump, arguments, dict(vars(tensor)) or None
     state = content, tensor.dtype, layout, tensor.requires_grad, tensor.grad, dict(vars(tensor))
-    return _new, (type(tensor),), state, None, None, _fill
+    return _new, (type(tensor),), state + hooks_of(tensor), None, None, _fill
 
 
 def _new(cls: Any) -> Any:
@@ -67,11 +103,13 @@ def _build(content: bytes, dtype: Any, layout: Any) -> Any:
 
 
 def _fill(tensor: Any, state: tuple[Any, ...]) -> None:
-    *data, requires_grad, grad, names = state
+    *data, requires_grad, grad, names = state[:6]
     tensor.requires_grad, tensor.grad = False, None
     tensor.data = _build(*data)
     tensor.requires_grad, tensor.grad = requires_grad, grad
     vars(tensor).update(names)
+    for method, hook in () if hooks_of(tensor) else state[6:]:
+        getattr(tensor, method)(hook)
 
 
 def _with_stump(content: bytes, dtype: Any, layout: Any, name: str) -> Any:

@@ -5,7 +5,8 @@ the user's mostly goes as its attributes. Its pickle is used only for what no co
 to stand in for one that cannot travel, to find an object of which each process has one, or to get a
 new handle. The other attributes are laid over what it makes.
 
-A library's pickle is always used. Only the public data that it leaves out is laid over that.
+A library's pickle is always used. The public data that it leaves out is laid over that, and so
+are the arrays that it gives to a constructor.
 """
 
 import copyreg
@@ -53,7 +54,7 @@ def reduce_librarys(value: Any) -> Any:
     if not (is_open and own_dict(value)):
         return reducers.reduce(value)
     own = reducers.reduce(value)
-    if isinstance(own, str) or _may_be_looked_up(cls, own[0]):
+    if isinstance(own, str):
         return own
     maker, arguments, state, items, pairs, setter = (*own, None, None, None, None)[:6]
     parts = [state, *_fields(arguments), *_fields(state)]
@@ -62,8 +63,10 @@ def reduce_librarys(value: Any) -> Any:
     left_out = {
         name: item
         for name, item in reducers.attributes(value).items()
-        if id(item) not in sent and not str(name).startswith("_") and _is_data(item, 3)
+        if id(item) not in sent and not str(name).startswith("_") and _is_data(item)
+        if not _may_be_looked_up(cls, maker)
     }
+    left_out |= _given_to_maker(value, arguments)
     if not left_out:
         return own
     return (
@@ -111,11 +114,19 @@ def _fields(part: Any) -> Iterable[Any]:
     return part[:_MOST_FIELDS] if type(part) in _CONTAINERS else ()
 
 
-def _is_data(item: Any, depth: int) -> bool:
+def _given_to_maker(value: Any, arguments: Any) -> dict[str, Any]:
+    """Return the arrays of floats that a constructor gets, and might normalize once more."""
+    given = [e for e in _fields(arguments) if type(e) is np.ndarray and e.dtype.kind in "fc"]
+    held = reducers.attributes(value).items() if given else ()
+    arrays = ((name, item) for name, item in held if type(item) is np.ndarray)
+    return {n: e for n, e in arrays if any(np.may_share_memory(e, g) for g in given)}
+
+
+def _is_data(item: Any, around: tuple[int, ...] = ()) -> bool:
     cls = type(item)
     if cls in _CONTAINERS:
         parts = itertools.chain(item, item.values()) if cls is dict else item
-        return depth > 0 and all(_is_data(part, depth - 1) for part in parts)
+        return id(item) not in around and all(_is_data(e, (*around, id(item))) for e in parts)
     is_plain = (
         cls in ATOMS
         or issubclass(cls, np.number)
@@ -131,10 +142,12 @@ def _complete(value: Any, parts: tuple[Any, Any, Any, dict[str, Any]]) -> None:
     others = functools.cache(lambda: _filled(maker(*arguments), setter, state))
     for name, item in left_out.items():
         own: Any = made.get(name)
+        if own is item is not None:
+            continue
         if _has_same_form(item, own):  # The rest of the copy may point into it.
             own[...] = item
         elif name not in made or (
-            _is_data(own, 3)
+            _is_data(own)
             and pickle.dumps(item) != (mark := pickle.dumps(own))
             and (own is None or mark == pickle.dumps(others().get(name)))
         ):

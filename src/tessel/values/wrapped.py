@@ -1,12 +1,15 @@
 """Objects of libraries whose own pickling loses something that a task would see."""
 
-import io
+import contextvars
+import functools
+import itertools
 import sys
 from collections.abc import Container
 from typing import Any
 
-from tessel.values import tensors
-from tessel.values.errors import CannotTravel
+from tessel.values import quantities, tensors
+
+_is_trying = contextvars.ContextVar("is trying an attribute", default=False)
 
 
 def reduce_frame(frame: Any) -> tuple[Any, ...]:
@@ -19,44 +22,53 @@ def reduce_frame(frame: Any) -> tuple[Any, ...]:
 def reduce_index(index: Any) -> Any:
     """The same for an index, whose reduction has no state."""
     reduction = index.__reduce_ex__(4)
-    return (*reduction[:2], added) if (added := _added(index, ["sortorder"])) else reduction
+    added = _added(index, ["sortorder"])
+    if hasattr(type(index), "levels") and index.name is not None:  # xarray names a stacked one.
+        added["_name"] = index.name
+    return (*reduction[:2], added) if added else reduction
 
 
 def _added(value: Any, usual: Container[str]) -> dict[str, Any]:
-    return {
+    """One that cannot travel, such as a file or a lock, must not keep its frame from doing so."""
+    added = {
         name: item
         for name, item in vars(value).items()
         if not (name in usual or name.startswith("_") or hasattr(type(value), name))
-        if not _is_handle(type(item))
     }
+    if not added or _is_trying.get():  # Two frames may hold each other.
+        return added
+    from tessel.values.encoder import can_travel  # It needs this module.
+
+    token = _is_trying.set(True)
+    try:
+        return {n: item for n, item in added.items() if can_travel(item, lambda e: e is value)}
+    finally:
+        _is_trying.reset(token)
 
 
-def _is_handle(cls: type) -> bool:
-    """A file, lock or connection cannot travel, and must not keep its frame from doing so."""
-    if issubclass(cls, io.IOBase):
-        return not issubclass(cls, io.StringIO | io.BytesIO)
-    return cls.__module__ in ("_thread", "sqlite3", "socket")
+def reduce_chunked_frame(frame: Any) -> Any:
+    columns = tuple(reduce_chunked(each)[1] for each in frame.get_columns())
+    return (_from_columns, (type(frame), columns)) if columns else frame.__reduce_ex__(4)
 
 
-def reduce_quantity(quantity: Any) -> Any:
-    """It arrives in pint's application registry, so its own must mean the same by each unit.
+def reduce_chunked(series: Any) -> Any:
+    """polars sums chunk by chunk, and its pickle cuts a column into other chunks."""
+    chunks = tuple(each.__getstate__() for each in series.get_chunks() or [series])
+    order = series.flags.get("SORTED_ASC", 0) - series.flags.get("SORTED_DESC", 0)
+    return _from_chunks, (type(series), chunks, order)
 
-    Only units that share a dimension with it matter, since it converts to no others.
-    """
-    own, usual = quantity._REGISTRY, sys.modules["pint"].get_application_registry().get()
-    if own is not usual:
-        known = usual._units
-        for name, unit in own._units.items():
-            other = known.get(name, unit)
-            if (unit.converter, unit.reference) == (other.converter, other.reference):
-                continue
-            dimensions = {*own.get_dimensionality(name)}
-            if not dimensions or not dimensions.isdisjoint(quantity.dimensionality):
-                raise CannotTravel(
-                    f"its unit registry has its own definition of `{name}`, which a task would not"
-                    " get. Pass its magnitude, and make the registry in the task"
-                )
-    return quantity.__reduce_ex__(4)
+
+def _from_columns(cls: Any, columns: tuple[Any, ...]) -> Any:
+    return cls({each.name: each for each in itertools.starmap(_from_chunks, columns)})
+
+
+def _from_chunks(cls: Any, chunks: tuple[bytes, ...], order: int) -> Any:
+    def load(state: bytes) -> Any:
+        (chunk := cls.__new__(cls)).__setstate__(state)
+        return chunk.rechunk()
+
+    series = functools.reduce(cls.append, map(load, chunks))
+    return series.set_sorted(descending=order < 0) if order else series
 
 
 def is_column(array: Any) -> bool:
@@ -68,7 +80,14 @@ def reduce_geometry(geometry: Any) -> Any:
     """Add the grid that it is snapped to. Snapping it anew would reorder its points."""
     reduction = geometry.__reduce_ex__(4)
     grid = float(sys.modules["shapely"].get_precision(geometry))
-    return (_snapped, (*reduction, grid)) if grid else reduction
+    reduction = (_snapped, (*reduction, grid)) if grid else reduction
+    if not sys.modules["shapely"].is_prepared(geometry):
+        return reduction
+    return *reduction, {"_cache": True}, None, None, _prepare  # So a reader may prepare it too.
+
+
+def _prepare(geometry: Any, _: object) -> None:
+    sys.modules["shapely"].prepare(geometry)
 
 
 def _snapped(maker: Any, arguments: tuple[Any, ...], grid: float) -> Any:
@@ -90,7 +109,9 @@ RULES = {
     **{f"pandas.core.indexes.{home}.{name}": reduce_index for home, name in _INDEXES.items()},
     **dict.fromkeys(["pandas.DataFrame", "pandas.core.frame.DataFrame"], reduce_frame),
     **dict.fromkeys(["pandas.Series", "pandas.core.series.Series"], reduce_frame),
-    **dict.fromkeys(["pint.Quantity", "pint.Unit"], reduce_quantity),
+    **dict.fromkeys(quantities.NAMES, quantities.reduce),
+    "polars.dataframe.frame.DataFrame": reduce_chunked_frame,
+    "polars.series.series.Series": reduce_chunked,
     **{f"shapely.geometry.{name.lower()}.{name}": reduce_geometry for name in _GEOMETRIES},
     **dict.fromkeys(tensors.NAMES, tensors.reduce),
 }

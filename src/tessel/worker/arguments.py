@@ -264,6 +264,9 @@ class Arguments(Decoder):
                 found.add(~at)
         return found
 
+    def given_objects(self) -> list[Any]:
+        return _inside(self._values())
+
     def own_objects(self) -> dict[Spot, Any]:
         """Return those that came with the call, and not in an input."""
         shown = _inside(self._values(), [*self.borrowed, *(self._paths or ())])

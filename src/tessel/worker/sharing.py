@@ -22,10 +22,12 @@ import numpy as np
 
 from tessel.cpython.instances import own_dict
 from tessel.objects.sharing import raw_arrays
-from tessel.protocol.work import Call
-from tessel.values import arrays, codec, hooks, recorder
+from tessel.protocol.work import HELPER_PREFIX, Call
+from tessel.values import arrays, codec, hooks, recorder, tensors
 from tessel.values._digest import Sample, doubtful
+from tessel.values.errors import Unfit
 from tessel.values.members import (
+    all_objects,
     blocks_of,
     column_arrays,
     count_inside,
@@ -292,6 +294,8 @@ class Sharing:
         self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
     ) -> Matching | None:
         """Look at a call's outputs, unless they can have nothing to do with any copy."""
+        if "torch" in sys.modules and not program.name.startswith(HELPER_PREFIX):
+            _refuse_views_of_tensors(groups[: program.results], arguments)
         if "pandas" not in sys.modules or not any(uses := self._raw_uses.take()):
             return self._match(call, program, arguments, groups)
         self._may_wait = False
@@ -459,6 +463,18 @@ class Sharing:
             source.tag = tag
         if sources and type(group[0]) is not recorder.Handle:
             self._trails[ticket + where] = Trail(ticket, group, sources, is_behind=False)
+
+
+def _refuse_views_of_tensors(results: list[list[Any]], arguments: Arguments) -> None:
+    """Nothing follows a tensor's memory."""
+    values = [e for [e] in results if type(e) not in ATOMS and type(e) is not recorder.Handle]
+    made = all_objects(values) if values else []
+    has_memory = any(type(each) is np.ndarray or tensors.is_tensor(each) for each in made)
+    if has_memory and tensors.share_memory(made, arguments.given_objects()):
+        raise Unfit(
+            "the task returns a view of an argument, and one of the two is a tensor. Return a"
+            " copy, as `x.clone()` gives"
+        )
 
 
 def _maker(log: int) -> int:

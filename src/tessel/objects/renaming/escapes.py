@@ -8,6 +8,8 @@ an array's address; see `objects.renaming.addresses`. All are looked for as an o
 import contextlib
 import gc
 import sys
+import weakref
+from collections import OrderedDict
 from collections.abc import Container, Mapping
 from typing import Any
 
@@ -91,12 +93,17 @@ def _is_lent(member: object, blocks: Container[int]) -> bool:
     if type(member) not in native.real_types and has_lent_its_dict(member):
         return True
     if not is_array(member):
-        return False
+        return type(member) is OrderedDict and _is_weakly_held(member)
     owner = [owner_of(member)]
     if is_array(owner[0]) or id(owner[0]) in blocks:
         return False
     # A library's object may share its memory with others, as a tensor does.
     return sys.getrefcount(owner[0]) > _BUFFER_REFERENCES or is_opaque(type(owner[0]))
+
+
+def _is_weakly_held(table: object) -> bool:
+    """Its owner may be compiled code, which no trap stops, as for PyTorch's hooks."""
+    return any(type(e) is weakref.ref and not e.__callback__ for e in weakref.getweakrefs(table))
 
 
 def _is_over_a_file(member: object) -> bool:

@@ -8,7 +8,7 @@ from typing import Any
 from tessel.ambient.installed import packages, surveys, wholeness
 from tessel.script.ambient.installed import lending
 from tessel.usercode.gating import loader, sources
-from tessel.values import codec, compare, finalizers, tensors, wrapped
+from tessel.values import codec, compare, finalizers, quantities, tensors, wrapped
 from tessel.values.encoder import Encoder
 from tessel.values.errors import CannotTravel
 
@@ -39,6 +39,11 @@ def doubt_about(
     name, is_written = type(value).__name__, len(encoder.parts) == 1
     if tensors.is_tensor(value):
         return _doubt_about_tensor(value, is_written, has_passed)
+    if own := quantities.doubt_about(value):
+        return Doubt(
+            f"they get a quantity whose registry has its own {own}. To run them in parallel, use"
+            " pint.get_application_registry()"
+        )
     unfilled = f"they write a {name}, which a sync cannot fill in place. {_RETURN_IT}"
     if is_written and _cannot_be_filled(value, encoder, is_whole_argument):
         return Doubt(unfilled)
@@ -105,6 +110,8 @@ def _doubt_about_tensor(
 ) -> Doubt | None:
     if tensors.has_graph(tensor) or (is_written and tensor.grad_fn is not None):
         return Doubt("they get a tensor that has a graph. To run them in parallel, detach() it")
+    if tensors.hooks_of(tensor):
+        return Doubt("they get a tensor with hooks. To run them in parallel, add those in the task")
     if is_written and not tensors.is_alone(tensor):
         return Doubt(f"they write a tensor that shares its memory. {_RETURN_IT}")
     if is_written or not tensor.requires_grad or has_passed(_try_gradients):
