@@ -34,7 +34,7 @@ from tessel.values import (
 from tessel.values.catalog import catalog
 from tessel.values.encoder import can_travel, in_order
 from tessel.values.errors import CannotTravel, Unfit
-from tessel.values.modules import is_installed_class, is_user_class
+from tessel.values.modules import by_class, is_installed_class, is_user_class
 from tessel.values.nodes import ATOMS
 from tessel.values.parts import is_stream, parts
 
@@ -275,7 +275,7 @@ def _without_addresses(old: Any, new: Any, copy: Any) -> Any:
     return np.frombuffer(data, new.dtype).reshape(new.shape) if is_array else data
 
 
-@functools.cache
+@by_class
 def _settings_in(cls: Any, attribute: str) -> list[tuple[str, Callable[[Any], Any]]]:
     """Return the settings that a private attribute is named after, each with its reader."""
     if getattr(inspect.getattr_static(cls, attribute[1:], None), "fset", None):

@@ -71,7 +71,7 @@ def recipe_for_type(kind: Any) -> tuple[Any, ...] | None:
         return None
     item = kind._type_
     is_built_in = getattr(ctypes, item.__name__, None) is item or recipe_for_type(item)
-    is_same = is_built_in and item * kind._length_ is kind
+    is_same = is_built_in and operator.mul(item, kind._length_) is kind
     return (operator.mul, item, kind._length_) if is_same else None
 
 

@@ -245,7 +245,9 @@ class Watch:
 
     def _hidden(self) -> Any:
         found = (vars(base).get(self._name, ABSENT) for base in self._cls.__mro__)
-        plain = (e.under.get(self._name, ABSENT) if issubclass(type(e), Watch) else e for e in found)
+        plain = (
+            e.under.get(self._name, ABSENT) if issubclass(type(e), Watch) else e for e in found
+        )
         return next((each for each in plain if each is not ABSENT), ABSENT)
 
     def _write(self, instance: Any, value: Any) -> None:

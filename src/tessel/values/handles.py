@@ -48,7 +48,9 @@ def scripts_managers(objects: Sequence[Any]) -> list[Any]:
     """Return those of files that the script itself has opened by name."""
     cls = getattr(sys.modules.get("xarray.backends.file_manager"), "CachingFileManager", None)
     found = (each for each in objects if type(each) is cls and each._args) if cls else ()
-    return [e for e in found if type(e._args[0]) is str and type(e._opener) is not functools.partial]
+    return [
+        e for e in found if type(e._args[0]) is str and type(e._opener) is not functools.partial
+    ]
 
 
 def reduce_locks(combined: Any) -> tuple[Any, ...]:

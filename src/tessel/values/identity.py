@@ -238,5 +238,12 @@ def _check_id(value: Any) -> None:
 
 _is_checked = ByClass(lambda cls: _has_copies(cls) or _is_array(cls))
 _identity.install(
-    _is_checked, _UsersFiles(), check_pair, _check_id, addresses.hashes, id, operator.is_, operator.is_not
+    _is_checked,
+    _UsersFiles(),
+    check_pair,
+    _check_id,
+    addresses.hashes,
+    id,
+    operator.is_,
+    operator.is_not,
 )

@@ -26,7 +26,7 @@ import re
 import sys
 import types
 from collections.abc import Collection, Iterable
-from types import CellType, CellType, FunctionType, ModuleType
+from types import CellType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -305,8 +305,14 @@ class Reach:
                     self._meaning.append((*place, None))
             else:
                 self._add_static(place, value)
-        variable = place[0].rpartition(".")[2].partition("#")[0] if type(owner) is CellType else name
-        if type(owner) in (Namespace, CellType) and variable in self._passed and place in self.static:
+        variable = (
+            place[0].rpartition(".")[2].partition("#")[0] if type(owner) is CellType else name
+        )
+        if (
+            type(owner) in (Namespace, CellType)
+            and variable in self._passed
+            and place in self.static
+        ):
             key = catalog.keys.get(id(definitions.task_function(value)))
             if key and not isinstance(value, ModuleType):
                 catalog.make_portable(key)

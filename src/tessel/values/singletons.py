@@ -61,7 +61,9 @@ def _instances(cls: type) -> dict[int, tuple[Name, Any]]:
     if module is None or is_user_module(module):
         return {}
     owner = any(home == name or (name[-1] == "." and home.startswith(name)) for name in _OWNERS)
-    owner |= any(base.__name__ == "MaskedConstant" for base in cls.__mro__)  # No copy has its class.
+    owner |= any(
+        base.__name__ == "MaskedConstant" for base in cls.__mro__
+    )  # No copy has its class.
     return {
         id(value): ((home, name), value)
         for name, value in reversed(vars(module).items())

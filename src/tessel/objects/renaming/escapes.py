@@ -103,7 +103,7 @@ def _is_lent(member: object, blocks: Container[int]) -> bool:
 
 def _is_weakly_held(table: object) -> bool:
     """Its owner may be compiled code, which no trap stops, as for PyTorch's hooks."""
-    return any(type(e) is weakref.ref and not e.__callback__ for e in weakref.getweakrefs(table))
+    return weakref.ref in map(type, weakref.getweakrefs(table))
 
 
 def _is_over_a_file(member: object) -> bool:
