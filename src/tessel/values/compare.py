@@ -91,6 +91,7 @@ class _Comparison:
         if isinstance(old, np.ndarray) and not old.dtype.hasobject:
             if not arrays.have_same_items(old, new):
                 return ""
+            _repeat_reads(old, new)
             return self._attributes(old, new) or self._newly_set(old, new)
         if cls is FunctionType:
             return self._closures(old, new)
@@ -247,6 +248,14 @@ def _settle(reduction: Any) -> Any:
         return reduction
     _, arguments, state, items, pairs = (*reduction, None, None, None)[:5]
     return arguments, {} if state is None else state, list(items or ()), list(pairs or ())
+
+
+def _repeat_reads(old: np.ndarray, new: np.ndarray) -> None:
+    """A library's array of records may keep each field that has been read."""
+    if old.dtype.names and is_installed_class(type(old)):
+        tables = (e for n, e in reducers.attributes(new).items() if n[0] == "_" and type(e) is dict)
+        for name in filter(old.dtype.names.__contains__, itertools.chain(*tables)):
+            old[name]
 
 
 def _has_raw_memory(part: Any) -> bool:

@@ -23,6 +23,7 @@ from tessel.cpython.instances import own_dict
 from tessel.values import gaps, reducers
 from tessel.values.errors import CannotTravel
 from tessel.values.gaps import ABSENT
+from tessel.values.modules import by_class
 from tessel.values.nodes import ATOMS
 
 _USUAL_MAKERS = [vars(copyreg)[name] for name in ("__newobj__", "__newobj_ex__", "_reconstructor")]
@@ -46,11 +47,13 @@ def reduce(value: Any, can_travel: Callable[[Any], bool]) -> Any:
     return _make, making, (making, filling, tuple(names), sent, marks), items, pairs, _fill
 
 
-def reduce_librarys(value: Any) -> Any:
+def reduce_librarys(value: Any, can_travel: Callable[[Any], bool]) -> Any:
     # Asking a compiled class for a `__dict__` makes one, which can show in its pickle.
     is_open = reducers.says_how_to_pickle(cls := type(value)) and not reducers.is_compiled_class(
         cls
     )
+    if is_open and _is_remade_as_another(value):
+        return _as_it_is(value)
     if not (is_open and own_dict(value)):
         return reducers.reduce(value)
     own = reducers.reduce(value)
@@ -67,6 +70,9 @@ def reduce_librarys(value: Any) -> Any:
         if not _may_be_looked_up(cls, maker)
     }
     left_out |= _given_to_maker(value, arguments)
+    if type(state) is not dict and not _may_be_looked_up(cls, maker):
+        later = ((n, e) for n, e in vars(value).items() if n in _set_later(cls) and id(e) not in sent)
+        left_out |= {name: item for name, item in later if not is_local(item, can_travel)}
     if not left_out:
         return own
     return (
@@ -112,6 +118,45 @@ def _fields(part: Any) -> Iterable[Any]:
     if type(part) is dict:
         return part.values()
     return part[:_MOST_FIELDS] if type(part) in _CONTAINERS else ()
+
+
+def _is_remade_as_another(value: Any) -> bool:
+    """A `__new__` may simplify what it is given, or be given too little."""
+    cls: Any = type(value)
+    is_value = cls.__hash__ not in (None, object.__hash__) and not reducers.hides_its_state(cls)
+    if not (is_value and hasattr(cls, "__getnewargs__")) or hasattr(cls, "__getnewargs_ex__"):
+        return False
+    if isinstance(own := reducers.reduce(value), str) or any(own[2:]):
+        return False
+    try:
+        return bool((twin := own[0](*own[1])) != value and twin == own[0](*own[1]))
+    except (TypeError, ValueError):
+        return True
+
+
+def _as_it_is(value: Any) -> Any:
+    """SymPy's root class makes any expression without evaluating it, and with empty caches."""
+    root: Any = getattr(sys.modules.get("sympy"), "Basic", ())
+    if not isinstance(value, root):
+        raise CannotTravel(f"it is a {type(value).__name__}, whose pickle gives another value")
+    own = {n: item for n, item in reducers.attributes(value).items() if n not in root.__slots__}
+    return root.__new__, (type(value), *value._args), own, None, None, _add_attributes
+
+
+def _add_attributes(value: Any, names: dict[str, Any]) -> None:
+    reducers.set_attributes(value, reducers.attributes(value) | names)
+
+
+@by_class
+def _set_later(cls: type) -> set[str]:
+    """Return the private attributes that a property shows, and that no constructor or setter has.
+
+    A pickle that lists what it keeps has probably not thought of them.
+    """
+    members = [pair for base in cls.__mro__ for pair in vars(base).items()]
+    shown = {f"_{name}" for name, each in members if type(each) is property and not each.fset}
+    makers = (each for name, each in members if name in ("__init__", "__setstate__"))
+    return shown.difference(*(e.__code__.co_names for e in makers if hasattr(e, "__code__")))
 
 
 def _given_to_maker(value: Any, arguments: Any) -> dict[str, Any]:

@@ -2,6 +2,7 @@
 
 import contextvars
 import functools
+import importlib
 import itertools
 import sys
 from collections.abc import Container
@@ -71,6 +72,19 @@ def _from_chunks(cls: Any, chunks: tuple[bytes, ...], order: int) -> Any:
     return series.set_sorted(descending=order < 0) if order else series
 
 
+def reduce_zone(zone: Any) -> Any:
+    """Dates test their zones' identity, and dateutil gives each process one for a name."""
+    known = getattr(sys.modules["dateutil.tz"].gettz, "_GettzFunc__instances", {})
+    name = next((name for name, each in known.items() if each is zone), None)
+    return (_zone_named, (name,)) if name else zone.__reduce_ex__(4)
+
+
+def _zone_named(name: str) -> Any:
+    if (zone := importlib.import_module("dateutil.tz").gettz(name)) is None:
+        raise LookupError(f"this machine lacks the time zone {name}")
+    return zone
+
+
 def is_column(array: Any) -> bool:
     """astropy's are tied to their table and their `info`, in ways that only they can rebuild."""
     return type(array).__module__ == "astropy.table.column"
@@ -111,6 +125,7 @@ RULES = {
     **dict.fromkeys(["pandas.Series", "pandas.core.series.Series"], reduce_frame),
     **dict.fromkeys(quantities.NAMES, quantities.reduce),
     "polars.dataframe.frame.DataFrame": reduce_chunked_frame,
+    **dict.fromkeys(["dateutil.tz.tz.tzfile", "dateutil.tz._tzfile.tzfile"], reduce_zone),
     "polars.series.series.Series": reduce_chunked,
     **{f"shapely.geometry.{name.lower()}.{name}": reduce_geometry for name in _GEOMETRIES},
     **dict.fromkeys(tensors.NAMES, tensors.reduce),

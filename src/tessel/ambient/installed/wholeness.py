@@ -16,8 +16,11 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import numpy as np
+
 from tessel.ambient.installed import outside, packages
 from tessel.values import codec, finalizers, reducers, tensors
+from tessel.values.encoder import can_travel
 from tessel.values.modules import by_class
 
 #: Tessel's own tests cover what the pickles of these leave out.
@@ -141,15 +144,41 @@ def _readers_of(copy: Any) -> dict[str, Reader]:
         for name, function in vars(_package(cls)).items():
             if name.startswith("get_") and inspect.isroutine(function):
                 found[name] = function
-        for name in dir(cls):
-            member = inspect.getattr_static(cls, name, None)
-            if inspect.isdatadescriptor(member) and name[0] != "_":
-                found[name] = functools.partial(_attribute, name)
-            elif _READS.fullmatch(name):
-                found[name] = functools.partial(_method, name)
+        found |= _members_of(cls)
+        for name, reader in [*found.items()]:
+            found |= _readers_of_part(name, reader, copy)
         readings = _read(found, copy)
         _readers[cls] = {name: found[name] for name in found if readings[name] is not None}
     return _readers[cls]
+
+
+def _members_of(cls: type) -> dict[str, Reader]:
+    found: dict[str, Reader] = {}
+    for name in dir(cls):
+        if inspect.isdatadescriptor(inspect.getattr_static(cls, name, None)) and name[0] != "_":
+            found[name] = functools.partial(_attribute, name)
+        elif _READS.fullmatch(name):
+            found[name] = functools.partial(_method, name)
+    return found
+
+
+def _readers_of_part(name: str, reader: Reader, copy: Any) -> dict[str, Reader]:
+    """Read the floats of a compiled part that has no pickle, and so may travel as rounded text."""
+    if type(inspect.getattr_static(type(copy), name, None)) is not types.GetSetDescriptorType:
+        return {}
+    try:
+        part = reader(copy)
+    except Exception:  # As in `_read`.
+        return {}
+    if not is_opaque(type(part)) or part is not reader(copy) or can_travel(part):
+        return {}
+    members = _members_of(type(part)).items()
+    return {f"{name}.{inner}": functools.partial(_floats, reader, each) for inner, each in members}
+
+
+def _floats(outer: Reader, inner: Reader, value: Any) -> bytes:
+    array = np.asarray(inner(outer(value)))
+    return array.tobytes() if array.dtype.kind == "f" and array.ndim else b""
 
 
 def _attribute(name: str, value: Any) -> Any:
