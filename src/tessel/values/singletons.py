@@ -6,7 +6,13 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
-from tessel.values.modules import by_class, find_compiled, find_import, is_installed_class, is_user_module
+from tessel.values.modules import (
+    by_class,
+    find_compiled,
+    find_import,
+    is_installed_class,
+    is_user_module,
+)
 
 Name = tuple[str, str]  #: A module, and a dotted name in it. An empty one is the module itself.
 

@@ -71,7 +71,9 @@ def reduce_librarys(value: Any, can_travel: Callable[[Any], bool]) -> Any:
     }
     left_out |= _given_to_maker(value, arguments)
     if type(state) is not dict and not _may_be_looked_up(cls, maker):
-        later = ((n, e) for n, e in vars(value).items() if n in _set_later(cls) and id(e) not in sent)
+        later = (
+            (n, e) for n, e in vars(value).items() if n in _set_later(cls) and id(e) not in sent
+        )
         left_out |= {name: item for name, item in later if not is_local(item, can_travel)}
     if not left_out:
         return own

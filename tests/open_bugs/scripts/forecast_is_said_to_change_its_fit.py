@@ -1,6 +1,6 @@
 #: Correct scripts that are refused
 #: A forecast from a statsmodels fit is refused as a change. Declare it `ReadWrite`.
-#: Shows: TaskMisuse
+#: Shows: changed its argument `fit`
 # needs statsmodels
 """A task that forecasts from an ARIMA fit is refused for having changed it. Needs statsmodels.
 

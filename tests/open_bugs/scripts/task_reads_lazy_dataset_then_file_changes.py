@@ -1,6 +1,6 @@
-#: Wrong answers
-#: A lazy dataset that a task has read stays lazy in the script, and later gives a changed file's values. Load it in the script.
-#: Shows: another stdout: exit status 0
+#: Correct scripts that are refused
+#: The script reads a lazy dataset that a task was given, after its file has changed. Load it before the call.
+#: Shows: may have loaded a lazy dataset
 """A restart loop stops at once, on a wrong field: `old` shows the new file's values.
 
 Line by line, the task's first use loads `old`, and xarray keeps the values in it. Here only the

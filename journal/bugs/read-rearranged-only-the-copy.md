@@ -1,0 +1,17 @@
+# A read rearranged only the worker's copy
+
+**Found by** a model-run tester (`spsolve_sorts_only_workers_matrix`, `task_loads_dask_dataset`,
+`fill_value_set_by_read_is_lost`).
+
+**How it showed.** Later sums differed in their last bits, and a fill value was 1e20 for 999999.
+
+**Cause.** The comparison of a read argument let these changes pass, and they were then dropped.
+
+**Fix.** A worker tells in which form it left each such object (`values/forms.py`), and the script's object gets that form at its
+next use. Refusing, or running the call in the script, would have made ordinary ensembles serial. So would waiting at every use,
+in a loop that solves and then takes a residual. So only a task's first such call is waited for, later ones are presumed to do the
+same, and a wrong guess is `Unfit`. An object that is still a future is not followed: `unsynced_matrix_stays_unsorted`.
+
+**Cost.** One wait for each task whose object is used again. The script repeats the sort or the load.
+
+**Test.** Five cases in `tests/libraries/cases/traces.txt`, and `test_a_tasks_load_reaches_the_script`, which needs Dask.
