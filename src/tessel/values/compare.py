@@ -351,7 +351,8 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
         return repr(old) == repr(new)
     if home.startswith("xarray") and hasattr(old, "identical"):
         same_labels = difference(_xarray_labels(old), _xarray_labels(new)) is None
-        is_lazy = not getattr(new, "_in_memory", True)  # Asking would load it.
+        parts = new.variables.values() if hasattr(type(new), "variables") else [new]
+        is_lazy = not all(getattr(each, "_in_memory", True) for each in parts)  # Asking loads it.
         return same_labels and bool(old.identical(new.copy() if is_lazy else new))
     if home.startswith("sklearn.neighbors") and hasattr(old, "get_tree_stats"):
         return difference(old.get_arrays(), new.get_arrays()) is None  # It counts its queries.
