@@ -14,6 +14,8 @@ fill that raises where an earlier one succeeded is refused. We did not do this f
 with a key for each member every call would need a trial with all earlier entries. So `cached_loader_with_reused_name`,
 `cache_forgets_old_file` and `cached_stamp_differs_by_process` stay open.
 
+A fill that draws from a seeded generator counts as an effect, since the task's later draws differ for it.
+
 **Cost.** Such calls' results wait until they retire. Those that made another value run again.
 
 **Test.** The last cases of `tests/residue/cases/effects.txt`.

@@ -1,4 +1,4 @@
-# Tasks that drew from a generator which the script had seeded are refused (open)
+# Tasks that drew from a generator which the script had seeded were refused
 
 - **Found by:** model-run tests of values in memory
 - **Showed as:** `np.random.seed(0)` at the top, and a draw in a task, stopped the run. So did Numba's generator, and a
@@ -8,5 +8,4 @@
   were right, and resumed. A model-run review then showed silent wrong answers: a field that a `functools.cache`, a
   `cached_property` or an imported module draws once was drawn again for each member. No rule closed all such ways, and a
   refusal is better than those. That is undone.
-- **Test:** `scipy_generator_seeded_once` and `numba_generator_seeded_once` in `tests/open_bugs/scripts`, which are expected
-  to fail.
+- **Fixed** later, [by running those calls in the script](one-seed-was-refused.md).

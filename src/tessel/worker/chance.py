@@ -19,6 +19,7 @@ _MOST_BYTES = 2**16  # Larger arrays are compared, and the run is refused if the
 class Chance:
     def __init__(self, cache: caches.Copy, compute: Callable[[], Any]) -> None:
         self._compute, self._has_drawn, self._has_opened = compute, False, False
+        self.has_moved_stream = False  #: A seeded one, whose later draws then differ.
         code = getattr(cache.cache.__wrapped__, "__code__", None)
         self.is_lone = bool(code and not any(inspect.getargs(code)))  #: Whether it has one entry.
         words = summarize(hooks.original_code(code)).words if code and self.is_lone else ()
@@ -30,13 +31,14 @@ class Chance:
             return usual(size)
 
         usual, opened = os.urandom, caches.files_opened()
-        tests = [each.begin_trial() for each in GENERATORS]
+        tests = [(each.begin_trial(), each.seeded) for each in GENERATORS]
         vars(os)["urandom"] = vars(random)["_urandom"] = draw
         try:
             return self._compute()
         finally:
             vars(os)["urandom"] = vars(random)["_urandom"] = usual
-            self._has_drawn |= any(test() for test in tests)
+            drawn = [is_seeded for test, is_seeded in tests if test()]
+            self._has_drawn, self.has_moved_stream = self._has_drawn or bool(drawn), any(drawn)
             self._has_opened = caches.files_opened() != opened
 
     def may_be_in(self, result: Any) -> bool:
