@@ -26,6 +26,7 @@ The change stays in its worker. The source now only says which changes are watch
   called since, is tried again.
 - A read. The interpreter's warm-up counters say whether a code object has ever run, also before anybody asked. So the script, and
   each worker that has heard of the place, tests the functions that read it without making it. The user's own naming of it counts too.
+  The script is excused if it has come to the same flag, text or definition by itself, as with a lazy import (`lazy_import_is_a_setting`).
 
 A compiled setting with a getter, a public option that no code names, and a library that some task is expected to set up still
 stop at once. So does a call that cannot be tried, if the place has readers and calls follow.

@@ -241,3 +241,16 @@ def test_tasks_first_change_on_the_side_stops_the_job_and_is_then_right(method, 
 
     assert stopped.stdout == "" and "the same command again" in stopped.stderr, str(stopped)
     assert_same(ORACLE.run(tmp_path), outcome)
+
+
+def test_resume_repeats_a_reader_of_a_cache_that_is_warmer(site, tmp_path):
+    for cells in 2, 3:
+        script = f"""
+            import sys; sys.path.append({str(site)!r})
+            import mesh, tessel
+            own = sum(map(mesh.area, range({cells})))
+            print(tessel.sync(tessel.task(lambda: mesh.total_area())()) == own)
+            raise RuntimeError
+        """
+        write_files(tmp_path, {SCRIPT: script})
+        assert (outcome := EMBEDDED.run(tmp_path)).stdout == "True\n", str(outcome)

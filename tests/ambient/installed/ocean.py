@@ -142,3 +142,15 @@ def stress(drag):
 def flood(value):
     valve.set_flow(value)
     return value
+
+
+def _import_solver(value):
+    globals()["solver"] = abs
+    return abs(value)
+
+
+solver = _import_solver
+
+
+def solve(value):
+    return solver(value)

@@ -1,6 +1,6 @@
 #: Wrong answers
 #: After an edit that makes the script fill an installed library's keyed cache in another way, a resume or `--reuse` may
-#: [keep a result](libraries.md#what-the-script-has-left-in-a-librarys-caches) that depends on that, such as a sum of its entries.
+#: [keep a result](libraries.md#what-the-script-has-left-in-a-librarys-caches) that depends on that, such as a sum of its entries that a method or an inner function takes.
 #: The run names the module. Use `--fresh`.
 #: Shows: FAULT: 1.5 for 4.5
 # See journal/limits/unsent_state.md.
@@ -11,8 +11,10 @@ def area(cell):
     if cell not in _areas:
         _areas[cell] = cell * 1.5
     return _areas[cell]
-def total():
+def _sum():
     return sum(_areas.values())
+def total():
+    return _sum()
 P
 cat > job.py <<'P'
 import os, sys; sys.path.append(os.path.abspath("site-packages"))

@@ -17,6 +17,7 @@ from tessel.ambient.installed import packages, places, purposes, setters, settin
 from tessel.cpython.warmth import has_run
 from tessel.values import hooks
 from tessel.values._guard import Guard
+from tessel.values.modules import find_import
 
 PREFIX = "=read "  #: Among the watched names, before a `Place`.
 
@@ -62,7 +63,8 @@ class Aside:
         self._changed.add(place.key)
         self._watched[place.key] = place
         self._excused.update((place.key, name) for name in have_run(place))
-        hooks.tell("changed", tuple(place), places.describe(path), callable(places.find(path)))
+        keys = tuple(map(str, path))
+        hooks.tell("changed", tuple(place), keys, sign_at(keys), callable(places.find(path)))
         return True
 
     def tell_reads(self) -> None:
@@ -82,6 +84,18 @@ def place_of(path: places.Path) -> Place | None:
     while not (place := _place_at(named)).makers and len(named) > 2 and not can_be_read(place):
         named = purposes.named_part(named[:-1])
     return place if place.makers or can_be_read(place) or not places.is_public(path) else None
+
+
+def sign_at(path: places.Path) -> str:
+    """Return what any process knows its value by, if anything. Equal counts may be by chance."""
+    if type(value := places.find(path)) in (bool, str, float, type(None)):
+        return repr(value)
+    return str((packages.is_definition(value) and find_import(value)) or "")
+
+
+def names_for(place: Place) -> set[str]:
+    """Return those by which the user's code could read it. A method's has its class's."""
+    return {place.name, *(name for name, _ in _readers(place, len(sys.modules)))}
 
 
 def can_be_read(place: Place) -> bool:

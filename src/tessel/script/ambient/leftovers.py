@@ -15,7 +15,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient import data, guest, state
-from tessel.ambient.installed import packages, readers, settings
+from tessel.ambient.installed import packages, places, readers, settings
 from tessel.client.link import Link
 from tessel.script.ambient.figures import Submit
 from tessel.script.ambient.foresight import Change, Sight
@@ -49,6 +49,7 @@ class Leftovers:
         self._sets_up: Site | None = None  # Its site, unless such calls have only seeded.
         self._notes: dict[str, bytes] = {}
         self._unread: dict[str, tuple[readers.Place, str, int]] = {}  # With a name, and a site.
+        self._signs: dict[str, dict[places.Path, str]] = {}  # Of what tasks have left, by that key.
         output.notices |= {"changed": self._hear_of_change, "read": self._hear_of_read}
         output.notices["leftovers"] = self._hear_of_tables
         output.notices["settings"] = self._hear_of_settings
@@ -104,8 +105,8 @@ class Leftovers:
     def look(self) -> bool:
         """Object, and say so, if the script has read what a task has changed on the side."""
         for key, (place, *_) in [*self._unread.items()]:
-            for name in readers.have_run(place):
-                self._hear_of_read(key, name, "the script")
+            if (names := readers.have_run(place)) and not self._has_same(key):
+                self._hear_of_read(key, names[0], "the script")
                 return True
         return False
 
@@ -184,10 +185,18 @@ class Leftovers:
             )
             self._output.object_once(TaskMisuse(problem), site.number)
 
-    def _hear_of_change(self, fields: tuple[Any, ...], text: str, is_callable: bool) -> None:
-        if (place := readers.Place(*fields)).key in self._unread:
+    def _has_same(self, key: str) -> bool:
+        """A lazy start comes to the same in the script."""
+        signs = [*self._signs[key].items()]
+        return all(sign and sign == readers.sign_at(path) for path, sign in signs)
+
+    def _hear_of_change(self, fields: Any, path: places.Path, sign: str, is_callable: bool) -> None:
+        place = readers.Place(*fields)
+        signs = self._signs.setdefault(place.key, {})
+        signs[path] = sign * (signs.get(path, sign) == sign)
+        if place.key in self._unread:
             return
-        self._unread[place.key] = place, text, (site := self._output.site)
+        self._unread[place.key] = place, places.describe(path), (site := self._output.site)
         state.watched.add(place.watched_name)
         hooks.state_changed()
         self._output.watch_prints()
