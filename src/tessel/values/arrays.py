@@ -130,6 +130,18 @@ def unlock(array: np.ndarray) -> bool:
     return array.flags.writeable
 
 
+def take_ownership(array: np.ndarray) -> None:
+    """Move an array that lies in a decoded block into memory of its own, as it has line by line."""
+    block = array.base
+    is_whole = type(block) is np.ndarray and (block.dtype, block.shape) == ("B", (array.nbytes,))
+    is_decoded = is_whole or not (block is None or isinstance(block, np.ndarray))
+    if is_decoded and array.flags.carray:
+        items = array.copy()
+        array.__setstate__((1, (0,), array.dtype, False, b""))
+        array.resize(items.shape, refcheck=False)
+        array[...] = items
+
+
 def have_same_items(old: np.ndarray, new: np.ndarray) -> bool:
     plain = [np.ndarray.view(array, np.ndarray) for array in (old, new)]
     same_kind = (old.shape, old.dtype) == (new.shape, new.dtype)

@@ -7,6 +7,7 @@ entries that a `defaultdict` makes, and a library's own rearranging of equal con
 
 import collections
 import contextlib
+import contextvars
 import functools
 import gc
 import inspect
@@ -41,6 +42,8 @@ from tessel.values.parts import is_stream, parts
 _ABSENT = object()
 _VIEWS: tuple[type, ...] = type({}.keys()), type({}.values()), type({}.items())
 _BAGS = "types", "argparse"  # Their classes hold the user's own attributes.
+#: While it is, what is read of a value is no use of the script's.
+is_under_way = contextvars.ContextVar("a comparison is under way", default=False)
 
 
 class Change(NamedTuple):
@@ -54,10 +57,13 @@ class Change(NamedTuple):
 
 def change_between(old: Any, new: Any, foreign: Container[int] = ()) -> Change | None:
     """Ids in `foreign` are not looked into."""
+    comparison, token = _Comparison(foreign), is_under_way.set(True)
     try:
-        path = (comparison := _Comparison(foreign)).values(old, new)
+        path = comparison.values(old, new)
     except CannotTravel:
         path = ""
+    finally:
+        is_under_way.reset(token)
     return None if path is None else Change(path, comparison.may_be_unmeant)
 
 

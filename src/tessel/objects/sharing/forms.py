@@ -13,7 +13,7 @@ from typing import Any
 from tessel.client.link import Link
 from tessel.usercode.gating import sources
 from tessel.usercode.sites import Site
-from tessel.values import _audit, forms, gaps, hooks
+from tessel.values import _audit, compare, forms, gaps, hooks
 from tessel.values.errors import Unfit
 from tessel.values.modules import is_user_class
 
@@ -59,7 +59,7 @@ class Forms:
                 self._refuse(Unfit(problem, [each.site.number]), each.site.number)
 
     def _catch_up(self, objects: Sequence[Any]) -> bool:
-        if not self._latest or _audit.depth_of(None):
+        if not self._latest or _audit.depth_of(None) or compare.is_under_way.get():
             return False
         return any([self._give_form(each) for each in objects if id(each) in self._latest])  # noqa: C419
 

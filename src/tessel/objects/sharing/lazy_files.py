@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from tessel.usercode.sites import Site
-from tessel.values import _audit, handles
+from tessel.values import _audit, compare, handles
 from tessel.values.errors import Unfit
 
 Refuse = Callable[[Unfit, int], None]
@@ -48,7 +48,7 @@ class _Guard:
     def find_change(self, *, was_open: bool) -> Unfit | None:
         now = _stamp_of(self._path)
         has_lost_name = was_open and now[:1] != self._stamp[:1]
-        if now == self._stamp or has_lost_name or not self.sites:
+        if now == self._stamp or has_lost_name or not self.sites or compare.is_under_way.get():
             return None
         site = next(iter(self.sites.values()))
         error = Unfit(
