@@ -133,11 +133,11 @@ def unlock(array: np.ndarray) -> bool:
 def take_ownership(array: np.ndarray) -> None:
     """Move an array that lies in a decoded block into memory of its own, as it has line by line."""
     block = array.base
-    is_whole = type(block) is np.ndarray and (block.dtype, block.shape) == ("B", (array.nbytes,))
+    is_whole = type(block) is np.ndarray and (block.itemsize, block.size) == (1, array.nbytes)
     is_decoded = is_whole or not (block is None or isinstance(block, np.ndarray))
     if is_decoded and array.flags.carray:
         items = array.copy()
-        array.__setstate__((1, (0,), array.dtype, False, b""))
+        array.__setstate__((1, (0,), array.dtype, np.False_, b""))
         array.resize(items.shape, refcheck=False)
         array[...] = items
 
