@@ -137,7 +137,7 @@ def take_ownership(array: np.ndarray) -> None:
     is_decoded = is_whole or not (block is None or isinstance(block, np.ndarray))
     if is_decoded and array.flags.carray:
         items = array.copy()
-        array.__setstate__((1, (0,), array.dtype, np.False_, b""))
+        array.__setstate__((1, (0,), array.dtype, False, b""))  # type: ignore[arg-type]
         array.resize(items.shape, refcheck=False)
         array[...] = items
 
