@@ -8,4 +8,6 @@ lost attempt's `.tessel-JOB-nodes-*` came back in the job's folder, and stayed.
 **Cause,** from reading. `make_parents` in `intercept/overlay.c` makes every missing folder above a private file, the
 view's own root among them. Only the leader's node removes that folder, and it has already done so.
 
-**Open.** `tests/open_bugs/scripts/woken_rank_leaves_folder.sh` shows it.
+**Fix.** Missing parents are made only below the private tree's root.
+
+**Test.** `tests/sites/cases/woken_rank_leaves_no_folder.sh`.

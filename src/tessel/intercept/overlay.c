@@ -34,8 +34,11 @@ static int check_parent(Place *place) {
     return result;
 }
 
+/* Only below the private tree's root. If that has gone, so has the attempt. */
 static int make_parents(char *path) {
     char *slash = strrchr(path, '/');
+    if ((size_t)(slash - path) <= strlen(view_root()))
+        return 0;
     *slash = 0;
     int result = KERNEL(mkdirat, AT_FDCWD, path, 0700);
     if (result < 0 && errno == ENOENT && make_parents(path) == 0)

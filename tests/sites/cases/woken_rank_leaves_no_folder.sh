@@ -1,8 +1,5 @@
-#: Wrong answers
-#: A rank of a call with `nodes` wakes after its paused machine was given up, and goes on writing. That makes the lost
-#: attempt's hidden `.tessel-*` folder again, which stays in the job's folder after the job has finished. Remove it.
-#: Shows: the folder has: .tessel-\w+-nodes-
-. "$(dirname "$0")/machines.bash"
+# A rank wakes after its paused machine was given up, and goes on writing. That leaves nothing in the job's folder.
+. "$(dirname "$0")/../../open_bugs/scripts/machines.bash"
 machines a b c
 mkdir study signs && cd study && cat > rank.py <<P
 import contextlib, os, socket, time
@@ -30,11 +27,11 @@ model()
 P
 timeout 100 "$T" run s.py & script=$!
 await "$D/signs/began"; read -r machine rank < "$D/signs/began"
-all=$(processes_of "$machine"); [ "$2" = control ] || kill -STOP $all
+all=$(processes_of "$machine"); kill -STOP $all
 touch "$D/signs/go"; wait $script || broken "the run failed"
 echo "As the job ended:" $(ls -A)
 # A machine's processes wake in any order.
-kill -CONT "$rank" 2> /dev/null; soon 10 "ls -d .tessel-*-nodes-*"; kill -CONT $all 2> /dev/null
+kill -CONT "$rank" 2> /dev/null; soon 60 "! grep -v ') Z' /proc/$rank/stat"; kill -CONT $all 2> /dev/null
 soon 60 "'$T' status | grep '3 up; 0 of 3 slots'" || broken "the node did not return"
 got=$(LC_ALL=C ls -A | xargs); [ "$got" = "out0 out1 rank.py s.py" ]
 verdict $? "the folder has: $got"
