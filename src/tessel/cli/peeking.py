@@ -104,7 +104,7 @@ class _Peek:
             advice = "; `tessel follow` shows it as it is written" * found.is_pending
             raise ClusterError(f"{path} cannot be had: {found.problem}{advice}")
         is_on_disk = found and not found.layers and os.path.isfile(path)
-        if is_on_disk and os.lstat(path).st_ctime < self._job.opened:
+        if is_on_disk and min(os.path.getctime(path), os.path.getmtime(path)) < self._job.opened:
             raise ClusterError(
                 f"{path} is from before this run. If a task writes it, declare it with"
                 " WriteFile, to have it ahead of its turn"

@@ -110,6 +110,12 @@ int kill(pid_t process, int signal) {
     return KERNEL(kill, process, signal);
 }
 
+int sigqueue(pid_t process, int signal, const union sigval value) {
+    if (is_outside_signal(signal) && is_viewing())
+        note_target(process, signal);
+    return NEXT(sigqueue)(process, signal, value);
+}
+
 int killpg(pid_t group, int signal) { return group < 0 ? fail(EINVAL) : kill(-group, signal); }
 
 /* It may first be called in a signal handler, where nothing can be looked up. */

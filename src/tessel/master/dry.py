@@ -131,8 +131,8 @@ class DryMaster:
             case Stage(_, due):
                 for version in due:
                     send(Staged(version))
-            case script.Try(request, _, trial) if trial:
-                send(script.Tried(request, b""))
+            case script.Try(request, _, trial):  # With none, it asks if inputs are kept.
+                send(script.Tried(request, b"" if trial else b"1"))
             case script.Measure(request):
                 send(script.Values(request, 0, [_ENDLESS_ROOM]))
                 send(script.Answer(request))
