@@ -7,14 +7,16 @@ entries that a `defaultdict` makes, and a library's own rearranging of equal con
 
 import collections
 import contextlib
+import contextvars
 import functools
 import gc
 import inspect
 import itertools
+import operator
 import sys
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -22,6 +24,7 @@ from tessel.values import (
     arrays,
     codec,
     definitions,
+    finalizers,
     gaps,
     hooks,
     lazy,
@@ -31,29 +34,50 @@ from tessel.values import (
 )
 from tessel.values.catalog import catalog
 from tessel.values.encoder import can_travel, in_order
-from tessel.values.errors import CannotTravel
-from tessel.values.modules import is_user_class
+from tessel.values.errors import CannotTravel, Unfit
+from tessel.values.modules import by_class, is_installed_class, is_user_class
 from tessel.values.nodes import ATOMS
 from tessel.values.parts import is_stream, parts
 
 _ABSENT = object()
 _VIEWS: tuple[type, ...] = type({}.keys()), type({}.values()), type({}.items())
 _BAGS = "types", "argparse"  # Their classes hold the user's own attributes.
+#: While it is, what is read of a value is no use of the script's.
+is_under_way = contextvars.ContextVar("a comparison is under way", default=False)
+
+
+class Change(NamedTuple):
+    path: str  #: Such as `.grid[3]`.
+    #: Whether it lies in a library's object, which may change itself as it is read.
+    may_be_unmeant: bool
+
+    def classify(self, misuse: Exception) -> Exception:
+        return Unfit(str(misuse)) if self.may_be_unmeant else misuse
+
+
+def change_between(old: Any, new: Any, foreign: Container[int] = ()) -> Change | None:
+    """Ids in `foreign` are not looked into."""
+    comparison, token = _Comparison(foreign), is_under_way.set(True)
+    try:
+        path = comparison.values(old, new)
+    except CannotTravel:
+        path = ""
+    finally:
+        is_under_way.reset(token)
+    return None if path is None else Change(path, comparison.may_be_unmeant)
 
 
 def difference(old: Any, new: Any, foreign: Container[int] = ()) -> str | None:
-    """Return the path, such as `.grid[3]`, to a change. Ids in `foreign` are not looked into."""
-    try:
-        return _Comparison(foreign).values(old, new)
-    except CannotTravel:
-        return ""
+    """Return the path to a change."""
+    return change.path if (change := change_between(old, new, foreign)) else None
 
 
 class _Comparison:
     def __init__(self, foreign: Container[int]) -> None:
-        self._foreign = foreign
+        self._foreign, self.may_be_unmeant = foreign, False
         self._seen: dict[tuple[int, int], tuple[Any, Any]] = {}
         self._in_private = False  # Whether it is inside a private attribute of a library's object.
+        self._in_pickle = False  # Or inside what such an object has handed over to be pickled.
 
     def values(self, old: Any, new: Any) -> str | None:
         cls = type(old)
@@ -73,6 +97,7 @@ class _Comparison:
         if isinstance(old, np.ndarray) and not old.dtype.hasobject:
             if not arrays.have_same_items(old, new):
                 return ""
+            _repeat_reads(old, new)
             return self._attributes(old, new) or self._newly_set(old, new)
         if cls is FunctionType:
             return self._closures(old, new)
@@ -84,9 +109,20 @@ class _Comparison:
             return self.values(*gc.get_referents(old, new))
         if reducers.has_users_pickle(cls):
             return self._unabridged(old, new)
-        found = self._attributes(old, new) if reducers.is_plain(cls) else self._reduced(old, new)
+        return self._instances(old, new)
+
+    def _instances(self, old: Any, new: Any) -> str | None:
+        try:
+            found = (self._attributes if reducers.is_plain(type(old)) else self._reduced)(old, new)
+        except CannotTravel:
+            found = ""
         found = self._newly_set(old, new) if found is None else found
-        return None if found is None or _library_finds_equal(old, new) else found
+        if found is None or _library_finds_equal(old, new):
+            self.may_be_unmeant = False
+            return None
+        if is_installed_class(type(old)):  # The outermost decides. Tables hold the user's data.
+            self.may_be_unmeant = not (hasattr(type(old), "__setitem__") or is_stream(old))
+        return found
 
     def _first(self, pairs: Iterable[tuple[str, Any, Any]]) -> str | None:
         for step, old, new in pairs:
@@ -102,6 +138,8 @@ class _Comparison:
     def _entries(self, old: dict[Any, Any], new: dict[Any, Any]) -> str | None:
         if self._in_private:
             new = {key: item for key, item in new.items() if key in old or not _is_of_code(key)}
+        if self._in_pickle:  # It may leave out a table's entries, and not the table.
+            new = {k: item for k, item in new.items() if type(item) is not dict or item or k in old}
         if self._items(list(old), list(new)) is not None:
             return next((f"[{key!r}]" for key in old.keys() ^ new.keys()), "")
         return self._first(
@@ -136,14 +174,14 @@ class _Comparison:
         return self._named(type(old), reducers.attributes(old), reducers.attributes(new))
 
     def _newly_set(self, old: Any, new: Any) -> str | None:
-        """What looks like a cache may have been set through a property, as `_attrs` is."""
+        """What looks like a cache may have been set by a property or a setter, as `_attrs` is."""
         before, pairs = reducers.attributes(old), []
         for name, value in reducers.attributes(new).items():
             if value is None or before.get(name) is not None or not str(name).startswith("_"):
                 continue
-            if getattr(inspect.getattr_static(type(old), name[1:], None), "fset", None):
+            for subject, read in _settings_in(type(old), name):
                 with contextlib.suppress(Exception):  # Then there was nothing to read before.
-                    pairs.append((f".{name[1:]}", getattr(old, name[1:]), getattr(new, name[1:])))
+                    pairs.append((f".{subject}", read(old), read(new)))
         return self._first(pairs)
 
     def _named(self, cls: type, old: dict[Any, Any], new: dict[Any, Any]) -> str | None:
@@ -187,8 +225,18 @@ class _Comparison:
         return None
 
     def _reduced(self, old: Any, new: Any) -> str | None:
+        cls, outer = type(old), self._in_pickle
         before, after = (_settle(reducers.reduce(value)) for value in (old, new))
-        return self._parts(type(old), before, after)
+        self._in_pickle = is_installed_class(cls) and not hasattr(cls, "__setitem__")
+        try:
+            seen, found = len(self._seen), self._parts(cls, before, after)
+            if found is not None and reducers.hides_its_state(cls) and _has_raw_memory(before):
+                while len(self._seen) > seen:
+                    self._seen.popitem()
+                found = self._parts(cls, before, _without_addresses(before, after, _of_a_copy(old)))
+        finally:
+            self._in_pickle = outer
+        return found
 
     def _parts(self, cls: type, old: Any, new: Any) -> str | None:
         """Compare parts of reductions, where a dict holds attributes."""
@@ -206,6 +254,53 @@ def _settle(reduction: Any) -> Any:
         return reduction
     _, arguments, state, items, pairs = (*reduction, None, None, None)[:5]
     return arguments, {} if state is None else state, list(items or ()), list(pairs or ())
+
+
+def _repeat_reads(old: np.ndarray, new: np.ndarray) -> None:
+    """A library's array of records may keep each field that has been read."""
+    if old.dtype.names and is_installed_class(type(old)):
+        tables = (e for n, e in reducers.attributes(new).items() if n[0] == "_" and type(e) is dict)
+        for name in filter(old.dtype.names.__contains__, itertools.chain(*tables)):
+            old[name]
+
+
+def _has_raw_memory(part: Any) -> bool:
+    if type(part) is tuple:
+        return any(map(_has_raw_memory, part))
+    return type(part) is bytes or (type(part) is np.ndarray and part.dtype.char in "ScB")
+
+
+def _of_a_copy(value: Any) -> Any:
+    with finalizers.sparing():
+        return _settle(reducers.reduce(codec.decode(b"".join(codec.Encoding([value]).pieces()))[0]))
+
+
+def _without_addresses(old: Any, new: Any, copy: Any) -> Any:
+    """Return a new reduction with the old one's words, wherever a mere copy has others too."""
+    if not type(old) is type(new) is type(copy):
+        return new
+    if type(old) is tuple and len(old) == len(new) == len(copy):
+        return tuple(map(_without_addresses, old, new, copy))
+    is_array = type(old) is np.ndarray and _has_raw_memory(old)
+    raw = [e.tobytes() if is_array else e for e in (old, new, copy)]
+    if type(raw[0]) is not bytes or len({*map(len, raw)}) > 1 or len(raw[0]) % np.intp().itemsize:
+        return new
+    before, after, other = (np.frombuffer(each, np.intp) for each in raw)
+    data = np.where(before == other, after, before).tobytes()
+    return np.frombuffer(data, new.dtype).reshape(new.shape) if is_array else data
+
+
+@by_class
+def _settings_in(cls: Any, attribute: str) -> list[tuple[str, Callable[[Any], Any]]]:
+    """Return the settings that a private attribute is named after, each with its reader."""
+    if getattr(inspect.getattr_static(cls, attribute[1:], None), "fset", None):
+        return [(attribute[1:], operator.attrgetter(attribute[1:]))]
+    subjects = (name[4:] for name in dir(cls) if name.startswith("set_"))
+    return [
+        (each, operator.methodcaller(f"get_{each}"))
+        for each in subjects
+        if attribute.endswith(f"_{each}") and hasattr(cls, f"get_{each}")
+    ]
 
 
 def _is_of_code(key: Any) -> bool:
@@ -242,7 +337,7 @@ def is_cache(cls: type, name: str, before: Any) -> bool:
 
 
 def _library_finds_equal(old: Any, new: Any) -> bool:
-    """Ask libraries that rearrange an object's insides when it is read."""
+    """Ask libraries that rearrange an object's insides when it is read; see `forms`."""
     home = type(old).__module__
     if home.startswith("scipy.sparse") and hasattr(old, "tocsr"):
         pair = [matrix.tocsr(copy=True) for matrix in (old, new)]
@@ -256,11 +351,15 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
     if home.startswith("pandas") and hasattr(old, "asi8"):  # Dates, which keep their fields.
         same_labels = difference(_date_labels(old), _date_labels(new)) is None
         return same_labels and arrays.have_same_items(old.asi8, new.asi8)
+    if home.startswith("polars.") and hasattr(type(old), "n_chunks"):
+        return codec.fingerprint(old.rechunk()) == codec.fingerprint(new.rechunk())
     if home.startswith("cftime") and hasattr(old, "calendar"):  # So do these.
         return repr(old) == repr(new)
     if home.startswith("xarray") and hasattr(old, "identical"):
         same_labels = difference(_xarray_labels(old), _xarray_labels(new)) is None
-        return same_labels and bool(old.identical(new))
+        parts = new.variables.values() if hasattr(type(new), "variables") else [new]
+        is_lazy = not all(getattr(each, "_in_memory", True) for each in parts)  # Asking loads it.
+        return same_labels and bool(old.identical(new.copy() if is_lazy else new))
     if home.startswith("sklearn.neighbors") and hasattr(old, "get_tree_stats"):
         return difference(old.get_arrays(), new.get_arrays()) is None  # It counts its queries.
     return False
@@ -269,7 +368,9 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
 def _pandas_labels(frame: Any) -> object:
     """Return what `equals` passes over."""
     axes = [([*axis.names], str(axis.dtype), getattr(axis, "freqstr", None)) for axis in frame.axes]
-    return axes, frame.attrs, frame.name if frame.ndim == 1 else None
+    dtypes = [*(frame.dtypes if frame.ndim > 1 else [frame.dtype]), *(a.dtype for a in frame.axes)]
+    categories = [list(each.categories) for each in dtypes if each.name == "category"]
+    return axes, categories, frame.attrs, frame.name if frame.ndim == 1 else None
 
 
 def _date_labels(dates: Any) -> object:

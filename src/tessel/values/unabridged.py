@@ -5,7 +5,8 @@ the user's mostly goes as its attributes. Its pickle is used only for what no co
 to stand in for one that cannot travel, to find an object of which each process has one, or to get a
 new handle. The other attributes are laid over what it makes.
 
-A library's pickle is always used. Only the public data that it leaves out is laid over that.
+A library's pickle is always used. The public data that it leaves out is laid over that, and so
+are the arrays that it gives to a constructor.
 """
 
 import copyreg
@@ -22,6 +23,7 @@ from tessel.cpython.instances import own_dict
 from tessel.values import gaps, reducers
 from tessel.values.errors import CannotTravel
 from tessel.values.gaps import ABSENT
+from tessel.values.modules import by_class
 from tessel.values.nodes import ATOMS
 
 _USUAL_MAKERS = [vars(copyreg)[name] for name in ("__newobj__", "__newobj_ex__", "_reconstructor")]
@@ -45,15 +47,17 @@ def reduce(value: Any, can_travel: Callable[[Any], bool]) -> Any:
     return _make, making, (making, filling, tuple(names), sent, marks), items, pairs, _fill
 
 
-def reduce_librarys(value: Any) -> Any:
+def reduce_librarys(value: Any, can_travel: Callable[[Any], bool]) -> Any:
     # Asking a compiled class for a `__dict__` makes one, which can show in its pickle.
     is_open = reducers.says_how_to_pickle(cls := type(value)) and not reducers.is_compiled_class(
         cls
     )
+    if is_open and _is_remade_as_another(value):
+        return _as_it_is(value)
     if not (is_open and own_dict(value)):
         return reducers.reduce(value)
     own = reducers.reduce(value)
-    if isinstance(own, str) or _may_be_looked_up(cls, own[0]):
+    if isinstance(own, str):
         return own
     maker, arguments, state, items, pairs, setter = (*own, None, None, None, None)[:6]
     parts = [state, *_fields(arguments), *_fields(state)]
@@ -62,8 +66,15 @@ def reduce_librarys(value: Any) -> Any:
     left_out = {
         name: item
         for name, item in reducers.attributes(value).items()
-        if id(item) not in sent and not str(name).startswith("_") and _is_data(item, 3)
+        if id(item) not in sent and not str(name).startswith("_") and _is_data(item)
+        if not _may_be_looked_up(cls, maker)
     }
+    left_out |= _given_to_maker(value, arguments)
+    if type(state) is not dict and not _may_be_looked_up(cls, maker):
+        later = (
+            (n, e) for n, e in vars(value).items() if n in _set_later(cls) and id(e) not in sent
+        )
+        left_out |= {name: item for name, item in later if not is_local(item, can_travel)}
     if not left_out:
         return own
     return (
@@ -111,11 +122,58 @@ def _fields(part: Any) -> Iterable[Any]:
     return part[:_MOST_FIELDS] if type(part) in _CONTAINERS else ()
 
 
-def _is_data(item: Any, depth: int) -> bool:
+def _is_remade_as_another(value: Any) -> bool:
+    """A `__new__` may simplify what it is given, or be given too little."""
+    cls: Any = type(value)
+    is_value = cls.__hash__ not in (None, object.__hash__) and not reducers.hides_its_state(cls)
+    if not (is_value and hasattr(cls, "__getnewargs__")) or hasattr(cls, "__getnewargs_ex__"):
+        return False
+    if isinstance(own := reducers.reduce(value), str) or any(own[2:]):
+        return False
+    try:
+        return bool((twin := own[0](*own[1])) != value and twin == own[0](*own[1]))
+    except (TypeError, ValueError):
+        return True
+
+
+def _as_it_is(value: Any) -> Any:
+    """SymPy's root class makes any expression without evaluating it, and with empty caches."""
+    root: Any = getattr(sys.modules.get("sympy"), "Basic", ())
+    if not isinstance(value, root):
+        raise CannotTravel(f"it is a {type(value).__name__}, whose pickle gives another value")
+    own = {n: item for n, item in reducers.attributes(value).items() if n not in root.__slots__}
+    return root.__new__, (type(value), *value._args), own, None, None, _add_attributes
+
+
+def _add_attributes(value: Any, names: dict[str, Any]) -> None:
+    reducers.set_attributes(value, reducers.attributes(value) | names)
+
+
+@by_class
+def _set_later(cls: type) -> set[str]:
+    """Return the private attributes that a property shows, and that no constructor or setter has.
+
+    A pickle that lists what it keeps has probably not thought of them.
+    """
+    members = [pair for base in cls.__mro__ for pair in vars(base).items()]
+    shown = {f"_{name}" for name, each in members if type(each) is property and not each.fset}
+    makers = (each for name, each in members if name in ("__init__", "__setstate__"))
+    return shown.difference(*(e.__code__.co_names for e in makers if hasattr(e, "__code__")))
+
+
+def _given_to_maker(value: Any, arguments: Any) -> dict[str, Any]:
+    """Return the arrays of floats that a constructor gets, and might normalize once more."""
+    given = [e for e in _fields(arguments) if type(e) is np.ndarray and e.dtype.kind in "fc"]
+    held = reducers.attributes(value).items() if given else ()
+    arrays = ((name, item) for name, item in held if type(item) is np.ndarray)
+    return {n: e for n, e in arrays if any(np.may_share_memory(e, g) for g in given)}
+
+
+def _is_data(item: Any, around: tuple[int, ...] = ()) -> bool:
     cls = type(item)
     if cls in _CONTAINERS:
         parts = itertools.chain(item, item.values()) if cls is dict else item
-        return depth > 0 and all(_is_data(part, depth - 1) for part in parts)
+        return id(item) not in around and all(_is_data(e, (*around, id(item))) for e in parts)
     is_plain = (
         cls in ATOMS
         or issubclass(cls, np.number)
@@ -131,10 +189,12 @@ def _complete(value: Any, parts: tuple[Any, Any, Any, dict[str, Any]]) -> None:
     others = functools.cache(lambda: _filled(maker(*arguments), setter, state))
     for name, item in left_out.items():
         own: Any = made.get(name)
+        if own is item is not None:
+            continue
         if _has_same_form(item, own):  # The rest of the copy may point into it.
             own[...] = item
         elif name not in made or (
-            _is_data(own, 3)
+            _is_data(own)
             and pickle.dumps(item) != (mark := pickle.dumps(own))
             and (own is None or mark == pickle.dumps(others().get(name)))
         ):
