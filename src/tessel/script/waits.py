@@ -45,6 +45,7 @@ from tessel.script.submit import Submitter
 from tessel.usercode.sites import Sites
 from tessel.values import hooks
 from tessel.values.codec import decode_constants
+from tessel.values.garbage import uninterrupted
 
 _NUMBERS = frozenset({int, float, bool, np.float64})
 _FETCH_AT_ONCE = 16384
@@ -250,7 +251,7 @@ class Waiter:
             if not (isinstance(value, Report) or any(r.block in spoilt for r in cell.regions))
         ]
         with self.aliases.releasing():
-            self.objects.update(sound)
+            uninterrupted(self.objects.update, sound)
         return failed
 
     def inherits_failure(self, result: Any, ticket: int) -> bool:

@@ -35,3 +35,13 @@ def confirmed(question: Callable[[], T]) -> T:
     finally:
         if may_collect:
             gc.enable()
+
+
+def uninterrupted(step: Callable[..., T], *args: object) -> T:
+    """Let no collection start by itself meanwhile: a finalizer would find objects half renamed."""
+    threshold = gc.get_threshold()[0]
+    try:
+        gc.set_threshold(0)
+        return step(*args)
+    finally:
+        gc.set_threshold(threshold)
