@@ -11,6 +11,7 @@ pytest.register_assert_rewrite("tests.support")
 
 from tests.support import schedule  # noqa: E402 (after the line above)
 from tests.support.clusters import running_cluster  # noqa: E402
+from tests.support.commands import Command  # noqa: E402
 
 _SHARED = "shared-"  # How the folders of fixtures that outlast a module begin.
 
@@ -87,6 +88,16 @@ def cluster(tmp_path_factory, private_environment):
     """Two nodes of two slots, shared by all tests of one pytest process. Do not harm it."""
     with running_cluster(tmp_path_factory.mktemp("shared-cluster"), nodes=2, slots=2) as running:
         yield running
+
+
+@pytest.fixture
+def one_go(monkeypatch):
+    """Give commands a pipe, which a script may have used. So a refused run cannot start again."""
+    ends = os.pipe()
+    monkeypatch.setattr(Command, "inherited", ends)
+    yield
+    for end in ends:
+        os.close(end)
 
 
 def pytest_runtest_logreport(report):

@@ -8,11 +8,12 @@ A table holds any number of cases, after an introduction that is ignored:
     another file in the script's folder
 
 A script that does not import Tessel gets that import, and those of `IMPORTS` that it uses.
-Two comments change the verdict, and each marks lines of which the error must name one:
+Three comments change the verdict, and each marks lines of which the error must name one:
 
     # fails here   The oracle ends with an exception, and so must Tessel.
     # stops here   Tessel refuses the script, as the contract allows. Without this mark a refusal
                    fails the test, and with it so does the right result: then take the mark away.
+    # unfit here   Tessel refuses it and says why, but starts again and gives the right result.
 
 What a refused run prints must be the start of what the oracle prints.
 """
@@ -34,6 +35,7 @@ from tests.support.scripts import (
     run_with_oracle,
 )
 
+STARTS_AGAIN = "the run is undone and starts again"
 API = """import tessel
 from tessel import Accumulate, Read, ReadDir, ReadFile, ReadWrite, ReadWriteDir, ReadWriteFile
 from tessel import Write, WriteDir, WriteFile, barrier, put, scratch, sync, task
@@ -117,6 +119,9 @@ def check_case(case, way, tmp_path, request):
         assert expected.stdout.startswith(actual.stdout), f"It printed a wrong value: {actual}"
         return
     assert_same(expected, actual)
+    unfit = case.marked("unfit here") if way != "sequential" else set()
+    assert (STARTS_AGAIN in actual.stderr) == bool(unfit), str(actual)
+    assert not unfit or unfit & lines_named(actual.stderr), f"None of {unfit} is named: {actual}"
     if failing_lines:
         assert expected.stderr.splitlines()[-1] in actual.stderr
         assert failing_lines & lines_named(actual.stderr), str(actual)

@@ -21,6 +21,8 @@ class Command:
     Output goes to files, because a pipe would block while a stray grandchild holds it open.
     """
 
+    inherited = ()  # Descriptors; see the fixture `one_go`.
+
     def __init__(self, words, *, folder=None, env=None, stdin=""):
         self.words = [str(word) for word in words]
         self._files = contextlib.ExitStack()
@@ -34,6 +36,7 @@ class Command:
             stdout=self._stdout,
             stderr=self._stderr,
             start_new_session=True,
+            pass_fds=self.inherited,
             # A shell starts background jobs with Ctrl-C ignored, and children inherit that.
             preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
         )

@@ -195,27 +195,27 @@ class Guest:
         for name, stream, before in self._streams:
             if pickle.dumps(stream) != before:
                 self.state = None
-                errors.misuse(
+                errors.unfit(
                     f"the task draws from a library's `{name}`, which the script has set, {_ADVICE}"
                 )
         for generator in GENERATORS:
             moved = generator.moved()
             is_replaced = generators.REPLACED in self._script_seeded
             if is_replaced and generator.name == "numpy.random" and (moved or generator.reseeded):
-                errors.misuse(
+                errors.unfit(
                     "the task uses the global generator of numpy.random, which the script has"
                     f" replaced, {_ADVICE}"
                 )
             if generator.drew_first or (moved and not generator.reseeded):
                 hooks.tell("saw", generator.place, "")
                 if generator.name + generators.EARLY in self._script_seeded:
-                    errors.misuse(
+                    errors.unfit(
                         f"the task draws from the global generator of {generator.name}, which may"
                         f" have been seeded before `import tessel`, {_ADVICE}. If it has no seed,"
                         " import Tessel first, or call its seed() with no argument"
                     )
                 elif generator.name in self._script_seeded:
-                    errors.misuse(
+                    errors.unfit(
                         f"the task draws from the global generator of {generator.name}, which the"
                         f" script has seeded, {_ADVICE}"
                     )

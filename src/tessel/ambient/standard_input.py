@@ -37,7 +37,7 @@ class Bait:
     def check(self) -> None:
         if self._is_taken():
             os.utime(self._file, (0, 0))
-            errors.misuse(
+            errors.unfit(
                 "the task, or a program that it starts, reads the script's standard input, which"
                 " tasks do not get. Read it in the script and pass the text, or give the program"
                 " stdin=subprocess.DEVNULL"

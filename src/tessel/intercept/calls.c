@@ -91,12 +91,12 @@ static int open_in_view(int at, const char *path, int flags, mode_t mode, const 
 int open(const char *path, int flags, ...) {
     return ANNOUNCE(OPENING, AT_FDCWD, path, flags) < 0
                ? -1
-               : open_in_view(AT_FDCWD, path, flags, MODE_AFTER(flags), CALLER);
+               : check_for_pipe(open_in_view(AT_FDCWD, path, flags, MODE_AFTER(flags), CALLER), path);
 }
 int openat(int at, const char *path, int flags, ...) {
     return ANNOUNCE(OPENING, at, path, flags) < 0
                ? -1
-               : open_in_view(at, path, flags, MODE_AFTER(flags), CALLER);
+               : check_for_pipe(open_in_view(at, path, flags, MODE_AFTER(flags), CALLER), path);
 }
 int creat(const char *path, mode_t mode) { return open(path, O_WRONLY | O_CREAT | O_TRUNC, mode); }
 ALIAS(open64, open);
@@ -407,7 +407,7 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     Endpoint end = endpoint_of(is_viewing() ? address.__sockaddr__ : NULL, size);
     bool is_outside = is_viewing() && address.__sockaddr__ && !is_own_server(end);
     if (is_outside && end.room.ss_family != AF_UNIX)
-        note_outing(false);
+        note_outing();
     bool counts =
         is_viewing() && address.__sockaddr__ && size > sizeof(sa_family_t) &&
         !names_accounts(strndupa(address.__sockaddr_un__->sun_path, size - sizeof(sa_family_t)));
@@ -420,7 +420,7 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     int result = OBSERVED(at_address(NEXT(connect), socket, address.__sockaddr__, size), connect,
                           socket, address.__sockaddr__, size);
     if (counts && is_outside && (result == 0 || errno != ENOENT) && !is_gpu_daemon(&end))
-        note_outing(true);
+        note_outing();
     return result;
 }
 int listen(int socket, int backlog) {

@@ -96,12 +96,14 @@ static bool reclaim(int descriptor) {
 #define SYS_pwrite SYS_pwrite64
 #define WRITING(type, name, wanted, parameters, ...)                                               \
     type name parameters {                                                                         \
+        note_printing(file, 1);                                                                    \
         type result = OBSERVED(NEXT(name)(__VA_ARGS__), name, __VA_ARGS__);                        \
         if (result < 0 && reclaim(file))                                                           \
             result = NEXT(name)(__VA_ARGS__);                                                      \
         if (result < 0)                                                                            \
             check_file(file);                                                                      \
         check_count(file, result, wanted);                                                         \
+        note_printing(file, -1);                                                                   \
         return result;                                                                             \
     }
 
@@ -114,12 +116,14 @@ static size_t size_of(const struct iovec *parts, int count) {
 
 #define REACHED(at) (reach_in_old_file(file, at), (at))
 #define ALL_PARTS (result < 0 ? 0 : size_of(parts, count))
+#define ONE_PART (&(struct iovec){(void *)data, size})
+#define PRINTED(parts) count_printed(file, parts, result)
 
-WRITING(ssize_t, write, (note_written(file, data, result), size),
+WRITING(ssize_t, write, (note_written(file, data, result), PRINTED(ONE_PART), size),
         (int file, const void *data, size_t size), file, touched(data, size), size)
 WRITING(ssize_t, pwrite, size, (int file, const void *data, size_t size, off_t at), file,
         touched(data, size), size, REACHED(at))
-WRITING(ssize_t, writev, ALL_PARTS, (int file, const struct iovec *parts, int count), file,
+WRITING(ssize_t, writev, (PRINTED(parts), ALL_PARTS), (int file, const struct iovec *parts, int count), file,
         touched_parts(parts, count), count)
 WRITING(ssize_t, pwritev, ALL_PARTS, (int file, const struct iovec *parts, int count, off_t at),
         file, touched_parts(parts, count), count, REACHED(at))

@@ -14,6 +14,7 @@ int tessel_hides_memory;
     }
 
 #define DATA touched(data, size)
+#define SENT_TO(address) (address ? note_effect() : (void)0)
 #define PARTS touched_parts(parts, count)
 #define MESSAGE                                                                                    \
     if (tessel_hides_memory && message)                                                            \
@@ -54,12 +55,12 @@ TOUCHING(ssize_t, recvmsg, MESSAGE, (int file, struct msghdr *message, int flags
          flags)
 TOUCHING(ssize_t, send, DATA, (int file, const void *data, size_t size, int flags), file, data,
          size, flags)
-TOUCHING(ssize_t, sendto, DATA,
+TOUCHING(ssize_t, sendto, DATA; SENT_TO(to.__sockaddr__),
          (int file, const void *data, size_t size, int flags, __CONST_SOCKADDR_ARG to,
           socklen_t length),
          file, data, size, flags, to, length)
-TOUCHING(ssize_t, sendmsg, MESSAGE, (int file, const struct msghdr *message, int flags), file,
-         message, flags)
+TOUCHING(ssize_t, sendmsg, MESSAGE; SENT_TO(message && message->msg_name),
+         (int file, const struct msghdr *message, int flags), file, message, flags)
 ALIAS(pread64, pread);
 ALIAS(preadv64, preadv);
 ALIAS(preadv64v2, preadv2);

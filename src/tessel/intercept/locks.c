@@ -97,7 +97,7 @@ void note_untracked(const Place *place) {
 int check_untracked_change(const Place *place, unsigned state) {
     if (!is_untracked(place))
         return 0;
-    note_outing(false);
+    note_outing();
     if (has_state(MAY_HAVE_LOCK) && was_read_in_place(place->name, false))
         count_event(UPDATED, place->name);
     if (add_state(0) & HAS_LOCK)

@@ -376,6 +376,8 @@ bool names_accounts(const char *address) {
 void note_connection(Call *call, int socket, const struct sockaddr *given, socklen_t size) {
     Address address = {0};
     char text[ADDRESS_BYTES], link[64] = "/proc/self/exe", program[PATH_MAX] = "";
+    if (given && only_sends(socket))
+        note_effect();
     if (!given || only_sends(socket))
         return;
     memcpy(&address, given, size = size < sizeof address ? size : sizeof address - 1);
@@ -387,8 +389,10 @@ void note_connection(Call *call, int socket, const struct sockaddr *given, sockl
         return;
     const long *its_call = find_slot((Key){LISTENER, listener});
     its_call = its_call && is_here(address, size) ? its_call : NULL;
-    if (!its_call && !names_accounts(text))
+    if (!its_call && !names_accounts(text)) {
         end_if_rehearsal();
+        note_effect();
+    }
     if (subject)
         sprintf(link, "/proc/%d/exe", subject);
     RAW(readlinkat, AT_FDCWD, link, program, sizeof program - 1);

@@ -13,6 +13,7 @@ from tessel.intercept.preload import loadable_name, loaded
 
 #: A status, a link's own status, a read, a listing, or an opening to add or change.
 How = Literal["a", "k", "r", "l", "w"]
+NO_EFFECTS = "no-effects"  #: See `effects.c`.
 
 _library = loaded()
 _library.tessel_log_sight.restype = _library.tessel_log_next_step.restype = ctypes.c_long
@@ -35,7 +36,7 @@ def attach(run: str) -> None:
     """
     with paused():
         os.makedirs(f"{run}/items", 0o700, exist_ok=True)
-        for name in *layout.LOGS, "table", "alive":
+        for name in *layout.LOGS, "table", "alive", NO_EFFECTS:
             with open(f"{run}/{name}", "wb") as file:
                 file.write(layout.new_head() if name in layout.LOGS else b"")
         for path in f"{run}/log", run:

@@ -304,6 +304,7 @@ bool prepare_untraced(const char *program, char **arguments) {
         *each = with_private_path(&sight, *each);
     if (!is_viewing() || is_traced() || !strncmp(sight.program, "ldconfig", 8))
         return true;
+    note_effect();
     return may_start(&sight, program);
 }
 

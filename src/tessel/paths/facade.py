@@ -47,6 +47,7 @@ from tessel.protocol.work import SCRATCH_MARK
 from tessel.trees import tree
 from tessel.usercode.sites import Sites
 from tessel.values._guard import Guard
+from tessel.values.errors import blame
 
 _SCRATCH = SCRATCH_MARK.decode()
 #: The events in which the script can tell whether two names are one file.
@@ -296,7 +297,7 @@ class Files:
                     call, self._has_left_out = self._sites.by_number[site], True
                     fault = f"the task {call.name}, called at {call.file}:{call.line}, {fault}"
                     self._fault, self._checked = self._fault or fault, False
-                    self._link.stop(fault)
+                    self._link.stop(blame(fault, site))
         self._twins.progress(settled)
         if self._scratch.ended and self._lock.acquire(blocking=False):
             try:

@@ -22,7 +22,7 @@ from tessel.protocol.script import Report
 from tessel.usercode.catchers import TooLateToCatch
 from tessel.usercode.gating import loader
 from tessel.usercode.sites import Sites, Split
-from tessel.values.errors import TaskMisuse, Unfit
+from tessel.values.errors import CannotTravel, TaskMisuse, Unfit, met
 from tessel.values.report import read_report
 
 _ADVICE = (
@@ -144,7 +144,8 @@ class Failures:
         ticket, self.last_raised = report.ticket, report
         if ticket not in self._errors:
             error = self._rebuild(self._unseen.get(ticket, report))  # A fetch's may lack its data.
-            error = self._sites.catchers.for_unsent(error, sys._getframe())
+            if isinstance(error, Unfit | CannotTravel):
+                error = met(error)
             is_fatal = isinstance(error, TaskMisuse | TooLateToCatch)
             is_late = ticket < self._catchable.get(threading.get_ident(), ticket + 1)
             if is_late and not is_fatal:
@@ -168,7 +169,7 @@ class Failures:
     def retry_on_resume(self, ending: BaseException | None) -> None:
         """The run ends with this error. The failures that the script has got past may stand."""
         if self._reports or self._errors:
-            causes = {id(each) for each in _with_causes(ending, sys.exception())}
+            causes = {id(each) for each in with_causes(ending, sys.exception())}
             lasting = self._errors.keys() - self._fatal - self._stray
             with suppress(JobStopped):
                 self._link.retry([each for each in lasting if id(self._errors[each]) not in causes])
@@ -263,6 +264,8 @@ class Failures:
         ]
         error = error if error is not None else TaskCrashed(f"task {site.name}: {report.crash}")
         _add_note(error, site.note())
+        if isinstance(error, Unfit | CannotTravel):
+            error.sites = (site.number,)
         return error
 
     def _earliest_of_parts(self, split: Split, report: Report) -> Report:
@@ -294,7 +297,7 @@ def _is_among(ticket: int, tickets: list[int]) -> bool:
     return bisect.bisect_left(tickets, ticket) < bisect.bisect_right(tickets, ticket)
 
 
-def _with_causes(*errors: BaseException | None) -> list[BaseException]:
+def with_causes(*errors: BaseException | None) -> list[BaseException]:
     found = [error for error in errors if error is not None]
     for error in found:  # The list grows as it is read.
         inner = error.exceptions if isinstance(error, BaseExceptionGroup) else ()

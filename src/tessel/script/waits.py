@@ -33,6 +33,7 @@ from tessel.script.ambient.follower import Follower
 from tessel.script.calls import Caller
 from tessel.script.doubts import Doubts
 from tessel.script.failures import Failures
+from tessel.script.fallback import Fallback
 from tessel.script.lifting.paths import PathLifter
 from tessel.script.mapper import Mapper
 from tessel.script.printing.output import Output
@@ -62,7 +63,9 @@ class Waiter:
         files: Files,
         output: Output,
         lock: threading.RLock,
+        fallback: Fallback,
     ) -> None:
+        self.fallback = fallback
         self._link, self._failures, self.awaited = link, failures, failures.awaited
         self._files, self._output, self._lock = files, output, lock
         hooks.replay_updates = self._replay_updates

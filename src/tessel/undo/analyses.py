@@ -6,7 +6,7 @@ ends. So it is then undone, and run again with the files kept. See `script.start
 
 import time
 
-from tessel.undo import looks, outside, plans
+from tessel.undo import looks, plans
 from tessel.undo.choices import Refused
 from tessel.undo.footprints import Footprint
 from tessel.undo.jobs import LoggedRun
@@ -23,7 +23,7 @@ def is_analysis(run: LoggedRun, earlier: LoggedRun) -> bool:
     """Ask about a run that has missed an earlier one's work."""
     footprint = Footprint([run], plans.load(earlier))
     is_apart = not (footprint.redone() or footprint.perhaps_redone())
-    return is_apart and _can_follow(run, earlier) and not outside.has_effects(run)
+    return is_apart and _can_follow(run, earlier)
 
 
 def _can_follow(run: LoggedRun, earlier: LoggedRun) -> bool:

@@ -22,7 +22,7 @@ from tessel.cpython import native
 from tessel.usercode.gating import sources
 from tessel.usercode.gating.syntax import statements, walk
 from tessel.values import arrays, builtin
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit
 from tessel.values.nodes import ATOMS
 from tessel.values.recorder import may_take_over
 
@@ -176,7 +176,7 @@ def is_built_in(function: Any) -> bool:
 def require_kept(result: Any, array: np.ndarray[Any, Any], task: str, parameter: str) -> None:
     """The task that checks."""
     if type(result) is not np.ndarray or _contents(result) != _contents(array):
-        raise TaskMisuse(
+        raise Unfit(
             f"{task} returns `{parameter}`, but an operator such as += has made that a new"
             f" {type(result).__name__}, which is not the argument. Write `{parameter} ="
             f" {parameter} + ...` for a new object, or `{parameter}[...] += ...` to change it"

@@ -12,7 +12,7 @@ import numpy as np
 from tessel.values import arrays, finalizers, gaps, hooks, nodes, reducers, sets
 from tessel.values.catalog import catalog
 from tessel.values.encoder import METHOD_TYPES, ArrayTable, Encoder, can_travel
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit, met
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, Node
 from tessel.values.stored_names import MODULES
@@ -207,9 +207,11 @@ class Decoder:
 def _require_class(target: Any, cls: type) -> Any:
     # By name, since a class that a task defined is made anew each time that it is decoded.
     if type(target).__qualname__ != cls.__qualname__:
-        raise TaskMisuse(
-            f"a task changed the class of a {type(target).__qualname__} to {cls.__qualname__}."
-            " Have the task return a new object"
+        raise met(
+            Unfit(
+                f"a task changed the class of a {type(target).__qualname__} to {cls.__qualname__}."
+                " Have the task return a new object"
+            )
         )
     return target
 
@@ -226,9 +228,11 @@ def _require_made_from(value: Any, arguments: list[Any]) -> None:
     """Check that a compiled object, which was filled in place, took on all of its new state."""
     trees = [Encoder().each(parts) for parts in (reducers.reduce(value)[1], arguments)]
     if marshal.dumps(trees[0], MARSHAL_VERSION) != marshal.dumps(trees[1], MARSHAL_VERSION):
-        raise TaskMisuse(
-            f"a task changed a {type(value).__qualname__}, which cannot be brought up to date in"
-            " place. Have the task return a new one"
+        raise met(
+            Unfit(
+                f"a task changed a {type(value).__qualname__}, which cannot be brought up to date"
+                " in place. Have the task return a new one"
+            )
         )
 
 
@@ -250,9 +254,11 @@ def _restore_local_attributes(value: Any, before: dict[str, Any]) -> None:
 
 def overwrite(target: np.ndarray, source: np.ndarray) -> np.ndarray:
     if target.dtype != source.dtype or target.size != source.size:
-        raise TaskMisuse(
-            f"a task changed the size or dtype of an array in place, from {target.dtype}"
-            f" {target.shape} to {source.dtype} {source.shape}. Return the new array instead"
+        raise met(
+            Unfit(
+                f"a task changed the size or dtype of an array in place, from {target.dtype}"
+                f" {target.shape} to {source.dtype} {source.shape}. Return the new array instead"
+            )
         )
     if target.shape != source.shape:
         np.ndarray.resize(target, source.shape)

@@ -1,10 +1,12 @@
 """Errors that users see when a value or a task breaks the rules."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 
 class CannotTravel(TypeError):
     """A value cannot be sent to another process."""
+
+    sites: tuple[int, ...] = ()  #: As for `Unfit`.
 
     def __init__(self, what: str, where: str = "") -> None:
         super().__init__(what, where)
@@ -39,18 +41,29 @@ class Unfit(TaskMisuse):
 
 #: Misuses raised inside the running task. It fails even if it catches them.
 raised: list[TaskMisuse] = []
+on_unfit: Callable[[BaseException], BaseException] = lambda error: error  # noqa: E731
 
 
-def misuse(message: str) -> TaskMisuse:
+def misuse(message: str, kind: type[TaskMisuse] = TaskMisuse) -> TaskMisuse:
     """Return an error to raise inside a task, and remember it."""
-    raised.append(TaskMisuse(message))
+    raised.append(kind(message))
     return raised[-1]
 
 
-def unfit(message: str) -> TaskMisuse:
-    """The same for a task that has kept to its declaration."""
-    raised.append(Unfit(message))
-    return raised[-1]
+def unfit(message: str) -> BaseException:
+    """The same for a task that has kept to its declaration, or for the script."""
+    return met(misuse(message, Unfit))
+
+
+def met(error: TaskMisuse | CannotTravel) -> BaseException:
+    """Return what to raise at once for this error. A script cannot get past that."""
+    return on_unfit(error)
+
+
+def blame(message: str, *sites: int) -> str:
+    """Return the reason for stopping a job, where that stands for an `Unfit`."""
+    met(Unfit(message, sites))
+    return message
 
 
 def refuse(message: str) -> None:

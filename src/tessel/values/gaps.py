@@ -57,11 +57,11 @@ class _Handle:
             return functools.partial(setattr, gap, "is_closed", True)
         if name == "closed" and gap.mark.endswith((_OPEN, _CLOSED)):
             return gap.is_closed or gap.mark.endswith(_CLOSED)
-        raise watch.error_for(gap, sys._getframe(1))
+        raise errors.met(watch.error_for(gap, sys._getframe(1)))
 
     def _refuse(self, *_: Any) -> NoReturn:
         gap, watch = object.__getattribute__(self, "_parts")
-        raise watch.error_for(gap, sys._getframe(1))
+        raise errors.met(watch.error_for(gap, sys._getframe(1)))
 
     __repr__ = __setattr__ = __iter__ = __next__ = __getitem__ = __enter__ = __exit__ = _refuse
 
@@ -156,7 +156,7 @@ def raise_for_reads() -> None:
     """This is for the script. A worker looks at `errors.raised` after each task."""
     for error in errors.raised:
         if error in _errors:
-            raise error
+            raise errors.met(error)
 
 
 def _open_gap(copy: Any, name: str) -> _Gap | None:
@@ -273,7 +273,8 @@ class Watch:
             f"{reader.f_code.co_filename}:{reader.f_lineno} reads `{self._name}` of a"
             f" {self._cls.__name__} from another process. There it is a {kind},"
             " which cannot be sent, and the class's pickle does not make its like. Have"
-            " `__setstate__` do that, or make it where it is used"
+            " `__setstate__` do that, or make it where it is used",
+            errors.Unfit,
         )
         _errors.add(error)
         return error

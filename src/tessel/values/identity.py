@@ -73,7 +73,7 @@ arrived, merged = _Seen(), _Seen()  #: In the script: decoded atoms, and what st
 have_arrived: Callable[[list[Any]], bool] = lambda atoms: (  # noqa: E731
     bool(arrived.hashes) and all(atom in arrived for atom in atoms)
 )
-refusal: Callable[[str], BaseException] = errors.misuse  #: One that stands if it is caught.
+refusal: Callable[[str], BaseException] = errors.unfit  #: One that stands if it is caught.
 merged_tuples: set[int] = set()  #: The same for `tuples`, by id.
 #: The shapes of the `tuples` that were decoded, and of those let go while the script had them.
 decoded_shapes, dropped_shapes = _Seen(), _Seen()

@@ -47,7 +47,7 @@ from tessel.values import (
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT, ANNOTATIONS
 from tessel.values.encoder import CONSTANT_TYPES, Refer
-from tessel.values.errors import CannotTravel, TaskMisuse
+from tessel.values.errors import CannotTravel, Unfit, met
 from tessel.values.marks import Apply
 from tessel.values.modules import find_compiled, is_user_class, is_user_module
 from tessel.values.nodes import ATOMS
@@ -442,10 +442,12 @@ def _require_same_constants(key: str, compiled: Any) -> None:
     """Numba keeps the globals that it first compiled with, and each worker compiles in its time."""
     for name, value in _frozen_by(compiled, np.ndarray, *ATOMS).items():
         if _compiled_with.setdefault((key, name), value) != value:
-            raise TaskMisuse(
-                f"`{name}` has changed since a task first reached {compiled.__name__}, which Numba"
-                " may have compiled with the old value. Pass it as an argument, or define the"
-                " function again"
+            raise met(
+                Unfit(
+                    f"`{name}` has changed since a task first reached {compiled.__name__}, which"
+                    " Numba may have compiled with the old value. Pass it as an argument, or"
+                    " define the function again"
+                )
             )
 
 

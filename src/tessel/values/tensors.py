@@ -9,7 +9,7 @@ import functools
 import sys
 from typing import Any
 
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit, met
 
 NAMES = "torch.Tensor", "torch.nn.parameter.Parameter"
 
@@ -88,10 +88,12 @@ def _stump(name: str) -> Any:
     import torch
 
     def backward(*_: object) -> None:
-        raise TaskMisuse(
-            "a gradient must go back through the result of a task, whose graph stayed in its"
-            " worker. Call backward() or torch.autograd.grad() in the task, and return the"
-            " gradients; or return the result with .detach()"
+        raise met(
+            Unfit(
+                "a gradient must go back through the result of a task, whose graph stayed in its"
+                " worker. Call backward() or torch.autograd.grad() in the task, and return the"
+                " gradients; or return the result with .detach()"
+            )
         )
 
     methods = {"forward": staticmethod(lambda _, root, held: held[0]), "backward": backward}

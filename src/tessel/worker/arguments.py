@@ -13,7 +13,7 @@ from tessel.protocol.work import Call
 from tessel.values import arrays, codec, defaults, definitions, places
 from tessel.values.compare import difference
 from tessel.values.decoder import Decoder
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit
 from tessel.values.joins import Spot
 from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
@@ -337,7 +337,7 @@ class Arguments(Decoder):
             for place, value in tested:
                 alike = type(found) is type(value) and id(found) not in originals
                 if alike and difference(found, value) is None:
-                    raise TaskMisuse(
+                    raise Unfit(
                         f"the task compares {places.describe(*place)} by identity, but an object"
                         " that comes from another task can only be a copy of it. Make it an Enum"
                         " member, or give its class an __eq__ and use =="

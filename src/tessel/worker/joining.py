@@ -12,7 +12,7 @@ from tessel.objects.sharing.arenas import Arena
 from tessel.objects.sharing.healing import moved_to, room_for, with_one_dict
 from tessel.protocol.work import Body
 from tessel.values import arrays, codec, joins, residue
-from tessel.values.errors import CannotTravel, TaskMisuse
+from tessel.values.errors import CannotTravel, Unfit
 from tessel.values.joins import Joins, Spot
 from tessel.values.members import mutable_objects
 from tessel.values.report import read_report
@@ -198,8 +198,8 @@ def _items(extent: Extent) -> Hashable:
     return *extent[:2], *(step for n, step in zip(*extent[1:3], strict=True) if n > 1)
 
 
-def _refusal() -> TaskMisuse:
-    return TaskMisuse(
+def _refusal() -> Unfit:
+    return Unfit(
         "the task gets an unsynced result, and something else that shares memory with it. Here they"
         " can only be copies. Call tessel.sync on the result first, or have its task return a copy"
     )

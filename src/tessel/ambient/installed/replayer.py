@@ -143,7 +143,7 @@ class Replayer:
         used = packages.used_by(packages_among(values)) if self._failures else ()
         for at, problem in self._failures.items():
             if (step := self._taken[at]).package in used:
-                raise errors.TaskMisuse(
+                raise errors.Unfit(
                     f"{step.line} changes {step.package}, and fails when a worker does the same"
                     f" ({problem}). Make that change inside the task"
                 )
@@ -168,7 +168,7 @@ class Replayer:
         if (drawn := self._drawn if self._seeded else self._moved()) is not None:
             test = functools.partial(drawn.stream.is_reset_by, drawn.again, drawn.last, drawn.first)
             if in_a_fork(test):
-                errors.misuse(
+                errors.unfit(
                     f"the task draws from a generator of {drawn.step.package}, which"
                     f" {drawn.step.line} has seeded, and tasks that run at once cannot share one"
                     " stream. Pass each task a seed, and seed the generator in it"

@@ -10,7 +10,7 @@ from typing import Any
 
 from tessel.ambient.installed import packages, wholeness
 from tessel.cpython import native
-from tessel.values.errors import CannotTravel, misuse
+from tessel.values.errors import CannotTravel, unfit
 from tessel.values.modules import is_user_file
 
 _lacking: dict[int, tuple[object, list[str]]] = {}  # By a copy's id: a weak reference, and readers.
@@ -72,7 +72,7 @@ class _Watch:
             is_ours = str(reader.f_globals.get("__name__")).startswith("tessel.")
             is_copy = self._name in _lacking.get(id(instance), (None, ()))[1]
             if is_copy or is_ours or is_user_file(reader.f_code.co_filename):
-                raise misuse(
+                raise unfit(
                     f"this may come from a task's {self._copied}, whose pickle loses its"
                     f" `{self._name}`. Have the task return that too"
                 )

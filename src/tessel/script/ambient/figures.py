@@ -15,7 +15,7 @@ from tessel.ambient import figures, handed
 from tessel.script.ambient.names import Text
 from tessel.script.printing.output import Output
 from tessel.usercode.sites import Site
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit
 
 Submit = Callable[[tuple[Any, ...], dict[str, Any]], tuple[int, Any, bool]]
 _NEWEST = 256
@@ -114,7 +114,7 @@ class Figures:
             site = (
                 self._output.site if figure.stands_for[0].is_scripts else figure.stands_for[0].site
             )
-            self._output.object_once(TaskMisuse(_PROBLEM), site)
+            self._output.object_once(Unfit(_PROBLEM), site)
 
     def _raise(self, token: str, is_scripts: bool, own: int = 0) -> None:
         """`own` is the figure's number in its process."""
@@ -143,7 +143,7 @@ class Figures:
         is_wrong = expected != token and not (is_blank and (figure is None or figure.is_blank))
         if is_wrong:
             site = figure.site if figure and not figure.is_scripts else self._output.site
-            self._output.object_once(TaskMisuse(_PROBLEM), site)
+            self._output.object_once(Unfit(_PROBLEM), site)
         if expected != token:
             self._close(expected)
             if figure:

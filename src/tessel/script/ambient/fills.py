@@ -13,7 +13,7 @@ from tessel.script.printing.output import Output
 from tessel.script.residue.objects import Named
 from tessel.values import caches, hooks, tally
 from tessel.values.catalog import catalog
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit
 
 _libc = ctypes.PyDLL(None)
 _C_STDOUT = ctypes.c_void_p.in_dll(_libc, "stdout")
@@ -108,7 +108,7 @@ class Fills:
                 f"the cached function {_name_of(cache)} calls itself and prints, and may repeat"
                 " what it printed in a task. Print outside it, or call it in the script first"
             )
-            self._output.object_to(TaskMisuse(problem), self._output.site)
+            self._output.object_to(Unfit(problem), self._output.site)
 
     def _begin(self, cache: str, arguments: str) -> None:
         self._repeated.append(self._own(arguments) in self._entries[cache])
@@ -184,7 +184,7 @@ class Fills:
             f" reads has changed since{other_cause}. Call {name}.cache_clear() after the change, or"
             " call it once in the script to keep the old result"
         )
-        self._output.object_to(TaskMisuse(problem), self._output.site)
+        self._output.object_to(Unfit(problem), self._output.site)
 
     def _own(self, arguments: str) -> str:
         return self._objects.names_in(self._output.ticket).own(arguments)

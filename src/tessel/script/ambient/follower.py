@@ -22,6 +22,7 @@ from tessel.script.residue.heir import Heir
 from tessel.usercode.modes import Mode, Shape
 from tessel.usercode.sites import Site, Sites
 from tessel.values import codec
+from tessel.values.errors import Unfit, met
 
 
 class Follower:
@@ -108,4 +109,7 @@ class Follower:
                 error, site = objection[0], self._sites.by_number[objection[1]]
                 error.__notes__ = [f"The task {site.name} was called here:\n{site}"]
                 self.leftovers.keep_notes()
+                if isinstance(error, Unfit):
+                    error.sites = error.sites or (site.number,)
+                    raise met(error)
                 raise error

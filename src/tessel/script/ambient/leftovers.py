@@ -25,7 +25,7 @@ from tessel.script.printing.output import Output
 from tessel.script.residue.judge import home_note
 from tessel.usercode.sites import Site, Sites
 from tessel.values import codec, hooks
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit
 
 _FIX = "Make the change in the script, or in a `with` block in the task"
 _TABLES = (
@@ -106,7 +106,7 @@ class Leftovers:
         for site in sites:
             self._notes[home_note(self._sites.by_number[site])] = package.encode()
         again = "Or run the same command again, and those tasks will run in the script"
-        self._output.object_to(TaskMisuse(f"{problem}. {again}"), sites[0])
+        self._output.object_to(Unfit(f"{problem}. {again}", sites), sites[0])
 
     def _after_call(self, site: Site, key: object, seeded: set[str]) -> None:
         changes = self._foreseen[site.number]
@@ -168,7 +168,7 @@ class Leftovers:
                 f"a task leaves {names[0]} changed, to a value that cannot be sent. {_FIX}. Or run"
                 " the same command again, and that task will run in the script"
             )
-            self._output.object_once(TaskMisuse(problem), site.number)
+            self._output.object_once(Unfit(problem), site.number)
 
     def _hear(self, take_on: Callable[[], None], names: list[str]) -> None:
         others = self._others(names)
@@ -194,7 +194,7 @@ class Leftovers:
     def _refuse(self, problem: str, site: int) -> None:
         self._notes[_wait_note(self._sites.by_number[site])] = b"1"
         again = "Or run the same command again, and that task's calls will wait"
-        self._output.object_once(TaskMisuse(f"{problem}. {again}"), site)
+        self._output.object_once(Unfit(f"{problem}. {again}"), site)
 
 
 def _wait_note(site: Site) -> str:

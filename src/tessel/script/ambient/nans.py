@@ -8,7 +8,7 @@ from collections.abc import Callable
 from tessel.script.printing.output import Output
 from tessel.values import hooks
 from tessel.values.catalog import catalog
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit
 
 _MOST_OWNERS = 2**17
 
@@ -61,4 +61,4 @@ class KeptNans:
                 f"{name} keeps a NaN object that tasks pass on, and may have made it more than"
                 " once, so it is not known which of them are the same. Have it keep np.nan instead"
             )
-            self._output.object_to(TaskMisuse(problem), self._output.site)
+            self._output.object_to(Unfit(problem), self._output.site)

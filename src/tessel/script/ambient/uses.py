@@ -7,7 +7,7 @@ that each reader should have seen.
 
 from tessel.ambient import generators, workdir
 from tessel.script.printing.output import Output
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit
 
 
 class Uses:
@@ -30,7 +30,7 @@ class Uses:
         self._missed = None
         if value != expected and self._output.objection is None:
             self._missed = None if place.startswith(generators.PLACE) else (place, expected)
-            self._output.object_once(TaskMisuse(_problem(place)), site)
+            self._output.object_once(Unfit(_problem(place)), site)
 
 
 def _problem(place: str) -> str:

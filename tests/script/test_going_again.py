@@ -1,0 +1,194 @@
+"""A correct script whose calls cannot run apart finishes in one command, or stops safely."""
+
+import socket
+import textwrap
+
+import pytest
+
+from tests.support.cases import STARTS_AGAIN, with_imports
+from tests.support.commands import wait_until
+from tests.support.scripts import PYTHON, SCRIPT, assert_same, run_with_oracle, write_files
+
+TASKS = """
+@task
+def draw(n):
+    print("drawing", n, random.random())
+    return random.random()
+@task
+def where(n):
+    print("a worker's call", file=sys.stderr)
+    return os.getpid()
+random.seed(1)
+"""
+
+
+def script(text):
+    return {SCRIPT: with_imports(TASKS + textwrap.dedent(text))}
+
+
+RIGHT = {
+    "output and files": """
+        print("header", flush=True)
+        os.write(1, b"raw\\n")
+        subprocess.run(["true"])
+        with open("rows", "a") as rows:
+            rows.write("one\\n")
+        field = np.memmap("field", "f8", "w+", shape=4)
+        field += 1
+        print([sync(draw(n)) for n in range(3)], field, flush=True)
+        subprocess.run(["echo", "done"])
+    """,
+    "a finally": """
+        try:
+            print(sync(draw(0)))
+        finally:
+            print("tidying", flush=True)
+    """,
+    "a handler": """
+        try:
+            print(sync(draw(0)))
+        except Exception:
+            os._exit(7)
+    """,
+    "a bare handler": """
+        try:
+            print(sync(draw(0)))
+        except:
+            print("skipped", flush=True)
+    """,
+    "a value that cannot travel": """
+        @task
+        def total(items):
+            return sum(items) + where(1) * 0
+        try:
+            print(total(n for n in range(4)))
+        except:
+            print("skipped", flush=True)
+    """,
+    "two lines": """
+        print(sync(draw(0)), flush=True)
+        print(sync(draw(1)))
+    """,
+    "a task's program": """
+        @task
+        def model(n):
+            sys.stdout.flush()
+            subprocess.run(["echo", str(n)])
+            return random.random() if n == 2 else 0
+        for n in range(4):
+            print(sync(model(n)), flush=True)
+    """,
+    "the process's state": """
+        import signal
+        print(signal.signal(signal.SIGWINCH, signal.SIG_IGN), signal.alarm(1000), os.umask(0o77))
+        os.mkdir("inner")
+        os.chdir("inner")
+        print(sync(draw(0)))
+    """,
+}
+
+
+@pytest.mark.parametrize("text", RIGHT.values(), ids=RIGHT)
+def test_one_command_gives_the_right_result(cluster, tmp_path, text):
+    expected, actual = run_with_oracle(cluster.runner, tmp_path, script(text))
+    assert_same(expected, actual)
+    assert STARTS_AGAIN in actual.stderr
+
+
+@pytest.mark.parametrize("choice", ["", "fresh", "keep"])
+def test_other_calls_stay_done_and_on_workers(tmp_path, choice):
+    files = script("""
+        with open("rows", "a") as rows:
+            rows.write("one\\n")
+        print("apart:", sync(where(0)) != os.getpid(), file=sys.stderr)
+        print(sync(draw(0)))
+    """)
+    expected, actual = run_with_oracle(PYTHON, tmp_path, files, env={"TESSEL_RESUME": choice})
+    assert_same(expected, actual)
+    assert actual.stderr.count("a worker's call") == 1
+    assert actual.stderr.count("apart: True") == 2
+    assert f"script.py:{len(files[SCRIPT].splitlines())}) run in the script" in actual.stderr
+    assert "Pass each task a seed" in actual.stderr
+
+
+@pytest.mark.parametrize(
+    "line", ["print(time.time_ns(), flush=True)", "subprocess.run(['echo', 'built'])"]
+)
+def test_output_that_cannot_be_joined_stops_once(cluster, tmp_path, line):
+    write_files(tmp_path, script(f"{line}\nprint(sync(draw(0)))"))
+    first = cluster.runner.run(tmp_path)
+    assert (first.status, first.stdout.count("\n")) == (1, 1), str(first)
+    assert "cannot be joined" in first.stderr
+    second = cluster.runner.run(tmp_path)
+    assert (second.status, second.stdout.count("\n")) == (0, 3), str(second)
+
+
+def test_input_that_was_read_stops_once_and_an_edit_makes_calls_parallel(cluster, tmp_path):
+    files = script("sys.stdin.read()\nprint(sync(draw(0)))\nsys.exit(3)")
+    write_files(tmp_path, files)
+    first = cluster.runner.run(tmp_path, stdin="text")
+    assert (first.status, first.stdout) == (1, ""), str(first)
+    second = cluster.runner.run(tmp_path, stdin="text")
+    assert (second.status, second.report["executed"]) == (3, 0), str(second)
+    assert "run in the script" in second.stderr
+    write_files(tmp_path, {SCRIPT: files[SCRIPT].replace("random.random()", "n")})
+    third = cluster.runner.run(tmp_path, stdin="text")
+    assert (third.status, third.report["executed"]) == (3, 1), str(third)
+
+
+EFFECTS = {
+    "tcp": (socket.AF_INET, socket.SOCK_STREAM, "connect(ADDRESS)"),
+    "unix": (socket.AF_UNIX, socket.SOCK_STREAM, "connect(ADDRESS)"),
+    "udp": (socket.AF_INET, socket.SOCK_DGRAM, "sendto(b'!', ADDRESS)"),
+}
+ASKERS = {
+    "the script": "ask()",
+    "a done task": "sync(task(ask)())",
+    "a running task": "task(ask)(1000)",
+}
+
+
+@pytest.mark.parametrize("asker", ASKERS.values(), ids=ASKERS)
+@pytest.mark.parametrize("effect", EFFECTS.values(), ids=EFFECTS)
+def test_an_outside_effect_is_not_repeated(cluster, tmp_path, effect, asker):
+    family, kind, request = effect
+    with socket.socket(family, kind) as server:
+        server.bind("" if family == socket.AF_UNIX else ("127.0.0.1", 0))
+        if kind == socket.SOCK_STREAM:
+            server.listen()
+        text = f"""
+            import socket
+            ADDRESS = {server.getsockname()!r}
+            def ask(seconds=0):
+                socket.socket({family:d}, {kind:d}).{request}
+                time.sleep(seconds)
+            {asker}
+            while not os.path.exists("../asked"):
+                time.sleep(0.01)
+            where(n for n in ())
+        """
+        write_files(tmp_path / "work", script(text))
+        with cluster.runner.start(tmp_path / "work") as running:
+            wait_until(lambda: take_request(server), "the request")
+            (tmp_path / "asked").touch()
+            outcome = running.finish()
+        assert not take_request(server)
+    assert outcome.status == 1, str(outcome)
+    assert "cannot start again" in outcome.stderr
+    assert "cannot be sent to another process" in outcome.stderr
+
+
+def take_request(server):
+    server.setblocking(False)
+    try:
+        server.recv(1) if server.type == socket.SOCK_DGRAM else server.accept()[0].close()
+    except BlockingIOError:
+        return False
+    return True
+
+
+def test_a_wrong_declaration_still_stops(cluster, tmp_path):
+    write_files(tmp_path, script("sync(task(lambda rows: rows.append(1))([]))"))
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.status == 1, str(outcome)
+    assert "may only read" in outcome.stderr
