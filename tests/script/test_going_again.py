@@ -6,7 +6,7 @@ import textwrap
 import pytest
 
 from tests.support.cases import STARTS_AGAIN, with_imports
-from tests.support.commands import wait_until
+from tests.support.commands import Command, wait_until
 from tests.support.scripts import PYTHON, SCRIPT, assert_same, run_with_oracle, write_files
 
 TASKS = """
@@ -143,7 +143,7 @@ EFFECTS = {
 }
 ASKERS = {
     "the script": "ask()",
-    "a done task": "sync(task(ask)())",
+    "a done task": "task(ask)()",
     "a running task": "task(ask)(1000)",
 }
 
@@ -152,7 +152,7 @@ ASKERS = {
 @pytest.mark.parametrize("effect", EFFECTS.values(), ids=EFFECTS)
 def test_an_outside_effect_is_not_repeated(cluster, tmp_path, effect, asker):
     family, kind, request = effect
-    with socket.socket(family, kind) as server:
+    with socket.socket(family, kind) as server, Command(["sleep", "inf"]) as gate:
         server.bind("" if family == socket.AF_UNIX else ("127.0.0.1", 0))
         if kind == socket.SOCK_STREAM:
             server.listen()
@@ -162,15 +162,19 @@ def test_an_outside_effect_is_not_repeated(cluster, tmp_path, effect, asker):
             def ask(seconds=0):
                 socket.socket({family:d}, {kind:d}).{request}
                 time.sleep(seconds)
+            @task
+            def unfit():
+                while os.path.exists("/proc/{gate.pid}"):
+                    time.sleep(0.01)
+                return (n for n in ())
+            unfit()
             {asker}
-            while not os.path.exists("../asked"):
-                time.sleep(0.01)
-            where(n for n in ())
         """
         write_files(tmp_path / "work", script(text))
         with cluster.runner.start(tmp_path / "work") as running:
             wait_until(lambda: take_request(server), "the request")
-            (tmp_path / "asked").touch()
+            gate.kill()
+            gate.wait()
             outcome = running.finish()
         assert not take_request(server)
     assert outcome.status == 1, str(outcome)

@@ -391,7 +391,7 @@ void note_connection(Call *call, int socket, const struct sockaddr *given, sockl
     its_call = its_call && is_here(address, size) ? its_call : NULL;
     if (!its_call && !names_accounts(text)) {
         end_if_rehearsal();
-        note_effect();
+        note_scripts_effect();
     }
     if (subject)
         sprintf(link, "/proc/%d/exe", subject);

@@ -34,6 +34,8 @@ class Unfit(TaskMisuse):
     `sites` are the numbers of their sites. A task's failure blames its own. With none, it is all.
     """
 
+    is_noted = False  #: Whether a note makes the next run wait for those calls, which is enough.
+
     def __init__(self, message: str, sites: Iterable[int] = ()) -> None:
         super().__init__(message)
         self.sites = tuple(sites)
