@@ -1,9 +1,8 @@
 """A compiled model carries its state from one task to the next."""
 
-import re
-
 import pytest
 
+from tests.support.cases import STARTS_AGAIN
 from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
 
 FORTRAN = """
@@ -80,13 +79,11 @@ FORCING = {"forcing.txt": "".join(f"{number}\n" for number in range(50))}
 
 
 def assert_right(files, cluster, folder, *, can_travel=True):
-    """Where the state cannot travel, the first run stops and the second is right."""
+    """Where the state cannot travel, the run starts again."""
     files = MODELS | FORCING | files
     expected, outcome = run_with_oracle(cluster.runner, folder, files)
-    if not can_travel:
-        assert (outcome.status, outcome.stdout) == (1, ""), str(outcome)
-        assert re.search(r"script.py:9, depends on .* Run the same command again", outcome.stderr)
-        outcome = cluster.runner.run(folder / "work")
+    assert ("script.py:9, depends on" not in outcome.stderr) == can_travel, str(outcome)
+    assert (STARTS_AGAIN not in outcome.stderr) == can_travel, str(outcome)
     assert (outcome.status, outcome.stdout) == (0, expected.stdout), str(outcome)
 
 
@@ -135,6 +132,7 @@ print(sync(states))
     assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
 
 
+@pytest.mark.usefixtures("one_go")
 def test_a_change_to_linked_arguments_is_refused_in_a_unit_too(cluster, tmp_path):
     script = """
 import os

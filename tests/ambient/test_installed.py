@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.cases import Case, check_case, lines_named, read_table
+from tests.support.cases import Case, check_case, check_goes, lines_named, read_table
 from tests.support.clusters import running_cluster
 from tests.support.scripts import (
     EMBEDDED,
@@ -54,13 +54,14 @@ def test_made_up_library(case, site, cluster, tmp_path):
     expected, actual = run_with_oracle(runner, tmp_path, case.files)
 
     assert expected.status == 0, str(expected)
+    if case.is_refused and case.name.startswith("settings/"):
+        assert re.search("leaves the setting|has left in|tasks seed", actual.stderr), str(actual)
     if allowed := case.marked("stops here"):
         assert actual.status != 0 and allowed & lines_named(actual.stderr), str(actual)
         assert expected.stdout.startswith(actual.stdout), str(actual)
-        is_named = re.search("leaves the setting|has left in|tasks seed", actual.stderr)
-        assert is_named or not case.name.startswith("settings/"), str(actual)
         return
     assert_same(expected, actual)
+    check_goes(case, actual)
     if sent := re.search(r"# sent: (\d+)", script):
         assert actual.report["submitted"] == int(sent[1]), str(actual)
 

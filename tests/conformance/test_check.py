@@ -13,7 +13,7 @@ CORRECT = [
     case
     for table in ("libraries/cases/projects", "conformance/cases/caches", "ambient/cases/compiled")
     for case in read_table(TESTS / f"{table}.txt")
-    if not case.marked("stops here") | case.marked("unfit here")
+    if not case.is_refused
 ]
 
 

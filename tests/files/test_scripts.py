@@ -218,6 +218,7 @@ def test_same_as_line_by_line(name, cluster, tmp_path):
 
 
 @pytest.mark.parametrize("name", REFUSED)
+@pytest.mark.usefixtures("one_go")
 def test_clear_error(name, cluster, tmp_path):
     lines, message = REFUSED[name]
     write_files(tmp_path, script(lines))

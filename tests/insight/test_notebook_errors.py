@@ -25,7 +25,7 @@ def test_a_refusal_fails_its_own_cell_and_no_other(notebook):  # noqa: F811
     notebook.run("print(draw(1))")
     for _ in range(2):
         cell = notebook.finish(notebook.start("print(np.random.rand())"))
-        assert (cell.error, cell.stdout) == ("TaskMisuse", "")
+        assert (cell.error, cell.stdout) == ("Unfit", "")
         assert notebook.run("print(square(2))").stdout == "4\n"
 
 

@@ -45,6 +45,7 @@ def test_shared_objects_give_the_right_answer_or_an_error(program, seed, cluster
 
 @pytest.mark.parametrize("seed", SEEDS[::2])
 @pytest.mark.parametrize("program", [sharing_program, undone_program])
+@pytest.mark.usefixtures("one_go")
 def test_shared_objects_that_never_change_are_not_refused(program, seed, cluster, tmp_path):
     source = program(*range(10 * seed, 10 * seed + 20), harmless=True)
     assert_same(*run_with_oracle(cluster.runner, tmp_path, {SCRIPT: source}))

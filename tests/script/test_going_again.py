@@ -2,9 +2,11 @@
 
 import socket
 import textwrap
+from pathlib import Path
 
 import pytest
 
+from tests.open_bugs.test_open_bugs import compare_with_oracle
 from tests.support.cases import STARTS_AGAIN, with_imports
 from tests.support.commands import Command, wait_until
 from tests.support.scripts import PYTHON, SCRIPT, assert_same, run_with_oracle, write_files
@@ -196,3 +198,11 @@ def test_a_wrong_declaration_still_stops(cluster, tmp_path):
     outcome = cluster.runner.run(tmp_path)
     assert outcome.status == 1, str(outcome)
     assert "may only read" in outcome.stderr
+
+
+ONCE_REFUSED = sorted(Path(__file__).with_name("unfit").glob("*.py"))
+
+
+@pytest.mark.parametrize("file", ONCE_REFUSED, ids=lambda file: file.stem)
+def test_a_script_that_cannot_run_apart_is_right(file, tmp_path):
+    assert not (fault := compare_with_oracle(file, tmp_path, {"TESSEL_SLOTS": "4"})), fault

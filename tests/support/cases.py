@@ -62,6 +62,10 @@ class Case:
     name: str
     files: dict
 
+    @property
+    def is_refused(self):
+        return bool(self.marked("stops here") or self.marked("unfit here"))
+
     def marked(self, comment):
         """Return the (file name, line number) of each line that carries `comment`."""
         return {
@@ -106,6 +110,12 @@ def lines_named(text):
     return {(name, int(number)) for name, number in found}
 
 
+def check_goes(case, actual):
+    unfit = case.marked("unfit here")
+    assert (STARTS_AGAIN in actual.stderr) == bool(unfit), str(actual)
+    assert not unfit or unfit & lines_named(actual.stderr), f"None of {unfit} is named: {actual}"
+
+
 def check_case(case, way, tmp_path, request):
     ways = {"python": PYTHON, "embedded": EMBEDDED, "sequential": SEQUENTIAL}
     runner = request.getfixturevalue("cluster").runner if way == "cluster" else ways[way]
@@ -119,9 +129,8 @@ def check_case(case, way, tmp_path, request):
         assert expected.stdout.startswith(actual.stdout), f"It printed a wrong value: {actual}"
         return
     assert_same(expected, actual)
-    unfit = case.marked("unfit here") if way != "sequential" else set()
-    assert (STARTS_AGAIN in actual.stderr) == bool(unfit), str(actual)
-    assert not unfit or unfit & lines_named(actual.stderr), f"None of {unfit} is named: {actual}"
+    if way != "sequential":
+        check_goes(case, actual)
     if failing_lines:
         assert expected.stderr.splitlines()[-1] in actual.stderr
         assert failing_lines & lines_named(actual.stderr), str(actual)

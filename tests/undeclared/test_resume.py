@@ -181,7 +181,7 @@ def test_a_result_that_was_never_stored_is_not_remade_from_a_changed_file(
     job.edit(SCRIPT, "    # fields", "    fields")
     job.edit(SCRIPT, "    # print", "    print")
     outcome, _ = job.run()
-    if "Run the same command again" in outcome.stderr:
+    if outcome.status and "Run the same command again" in outcome.stderr:
         assert (outcome.status, outcome.stdout) == (1, ""), str(outcome)
         outcome, _ = job.run()
     assert (outcome.status, outcome.stdout) == (0, "1.0\n"), str(outcome)

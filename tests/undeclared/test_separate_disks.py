@@ -16,8 +16,7 @@ CASES = [
     case
     for table in sorted(Path(__file__).with_name("cases").glob("*.txt"))
     for case in read_table(table)
-    if not case.marked("stops here") | case.marked("unfit here")
-    and "untracked" not in case.files[SCRIPT]
+    if not case.is_refused and "untracked" not in case.files[SCRIPT]
 ]
 
 
