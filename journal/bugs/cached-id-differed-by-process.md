@@ -12,7 +12,7 @@ and a cached file that had been removed was missing.
 no parameters, it also does if that names a clock or has opened a file. A call that made the same value needs no trial. A later
 fill that raises where an earlier one succeeded is refused. We did not do this for every entry: an integer may be a handle, and
 with a key for each member every call would need a trial with all earlier entries. So `cached_loader_with_reused_name`,
-`cache_forgets_old_file` and `cached_stamp_differs_by_process` stay open.
+`cached_stamp_differs_by_process` stays open.
 
 A fill that draws from a seeded generator counts as an effect, since the task's later draws differ for it.
 

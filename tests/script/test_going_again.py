@@ -14,13 +14,13 @@ from tests.support.scripts import PYTHON, SCRIPT, assert_same, run_with_oracle, 
 TASKS = """
 @task
 def draw(n):
-    print("drawing", n, random.random())
-    return random.random()
+    print("drawing", n)
+    return next(NUMBERS)
 @task
 def where(n):
     print("a worker's call", file=sys.stderr)
     return os.getpid()
-random.seed(1)
+NUMBERS = (n for n in range(100))
 """
 
 
@@ -76,7 +76,7 @@ RIGHT = {
         def model(n):
             sys.stdout.flush()
             subprocess.run(["echo", str(n)])
-            return random.random() if n == 2 else 0
+            return next(NUMBERS) if n == 2 else 0
         for n in range(4):
             print(sync(model(n)), flush=True)
     """,
@@ -110,7 +110,14 @@ def test_other_calls_stay_done_and_on_workers(tmp_path, choice):
     assert actual.stderr.count("a worker's call") == 1
     assert actual.stderr.count("apart: True") == 2
     assert f"script.py:{len(files[SCRIPT].splitlines())}) run in the script" in actual.stderr
-    assert "Pass each task a seed" in actual.stderr
+    assert "cannot be sent" in actual.stderr
+
+
+def test_a_programs_text_from_a_call_that_ran_in_the_script_is_not_doubled(cluster, tmp_path):
+    text = textwrap.dedent(RIGHT["a task's program"]).replace("next(NUMBERS)", "random.random()")
+    expected, actual = run_with_oracle(cluster.runner, tmp_path, script(f"random.seed(1){text}"))
+    assert expected.stdout.startswith(actual.stdout), str(actual)
+    assert actual.status or actual.stdout == expected.stdout, str(actual)
 
 
 @pytest.mark.parametrize(
@@ -133,7 +140,7 @@ def test_input_that_was_read_stops_once_and_an_edit_makes_calls_parallel(cluster
     second = cluster.runner.run(tmp_path, stdin="text")
     assert (second.status, second.report["executed"]) == (3, 0), str(second)
     assert "run in the script" in second.stderr
-    write_files(tmp_path, {SCRIPT: files[SCRIPT].replace("random.random()", "n")})
+    write_files(tmp_path, {SCRIPT: files[SCRIPT].replace("next(NUMBERS)", "n")})
     third = cluster.runner.run(tmp_path, stdin="text")
     assert (third.status, third.report["executed"]) == (3, 1), str(third)
 
