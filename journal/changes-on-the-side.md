@@ -35,3 +35,23 @@ stop at once. So does a call that cannot be tried, if the place has readers and 
 
 - A reader that ran only before the call counts too. So does one inside a routine that overwrites the place (`script_shares_scratch_with_tasks`).
 - Compiled code's read of a private global is seen only by trials. So is a read by a call that began before the change was known.
+
+## The same test for private state: a failed attempt
+
+We tried watching the readers of *every* place that a task touches, caches included, to end `library_keeps_private_state`.
+
+| Docstring examples | Places that are not watched today | Of those, with a reader that ran |
+| --- | --- | --- |
+| SciPy, 308 | 10 | 0 |
+| pandas, 36 | 2 | 2 |
+| xarray, 441 | 13 | 5 |
+| astropy, 79 | 39 | 28 |
+
+So it would stop scripts that use pandas, xarray or astropy beside their tasks. It would still miss the listed script, whose reader
+also fills the cache. It was not kept. The static half does serve [a resume](bugs/resume-kept-a-reader-of-a-whole-cache.md).
+
+It cannot reach four other open bugs. We reread their rules, and built nothing:
+
+- `library_state_gets_no_trial`, `remade_handle_loses_private_state`: the state is inside SQLite. The only rule left makes every ensemble with a cached connection serial.
+- `package_reads_models_buffer`: the reader is compiled, and its twin is `np.dot` with a site's BLAS.
+- `property_missed_by_address`: filling the property as the task retires would come too late, since the script reads before any sync.

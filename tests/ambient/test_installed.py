@@ -121,7 +121,7 @@ def test_resume_names_a_cache_that_it_did_not_compare(cells, site, tmp_path):
             import sys; sys.path.append({str(site)!r})
             import mesh, tessel
             areas = [*map(mesh.area, range({count}))]
-            tessel.sync(tessel.task(lambda: mesh.total_area())())
+            tessel.sync(tessel.task(lambda: mesh.area(1))())
             raise RuntimeError
         """
         write_files(tmp_path, {SCRIPT: script})
