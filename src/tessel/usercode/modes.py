@@ -11,7 +11,7 @@ import itertools
 import sys
 import types
 import typing
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Annotated, Any, NamedTuple, TypeAlias, TypeVar
 
 
@@ -69,6 +69,9 @@ class Use(NamedTuple):
     mode: Mode
     depth: int
 
+    def widened(self) -> "Use":
+        return self._replace(mode=Mode.READ_WRITE)
+
 
 class Shape:
     """What all calls with the same count of positional arguments and the same keywords share."""
@@ -107,9 +110,16 @@ class Shape:
 
     def widened(self, uses: Iterable[Use]) -> "Shape":
         """Return the shape of a call in which these arguments are `ReadWrite`."""
-        shape, wider = copy.copy(self), [use._replace(mode=Mode.READ_WRITE) for use in uses]
-        shape.objects = [*{use.key: use for use in (*self.objects, *wider)}.values()]
+        return self.with_uses(use.widened() for use in uses)
+
+    def with_uses(self, uses: Iterable[Use]) -> "Shape":
+        shape = copy.copy(self)
+        shape.objects = [*{use.key: use for use in (*self.objects, *uses)}.values()]
         return shape
+
+    def whole_of(self, key: int | str) -> int | str:
+        """Return the key of the tuple of which this is an item, or else the same."""
+        return next((whole for whole in self.tuples if str(key).startswith(f"{whole}[")), key)
 
     def add(self, use: Use) -> None:
         (self.paths if use.mode.is_path else self.objects).append(use)
@@ -271,17 +281,32 @@ def _declarations(leaves: list[Declaration]) -> list[Declaration]:
 
 
 def _leaves(
-    annotation: Any, scope: dict[str, Any], depth: int, around: tuple[object, ...] = ()
+    annotation: Any,
+    scope: dict[str, Any],
+    depth: int,
+    around: tuple[object, ...] = (),
+    variables: Mapping[object, Callable[..., Iterator[Declaration]]] = {},
 ) -> Iterator[Declaration]:
-    """`around` has the annotations that this one is part of, since an alias may name itself."""
+    """`around` has the annotations that this one is part of, since an alias may name itself.
+
+    Inside a generic alias, `variables` gives the leaves of each of its arguments.
+    """
     if any(annotation is outer for outer in around):
         return
-    inner = functools.partial(_leaves, scope=scope, around=(*around, annotation))
+    inner = functools.partial(
+        _leaves, scope=scope, around=(*around, annotation), variables=variables
+    )
     origin, arguments = _take_apart(annotation, scope)
     if isinstance(annotation, Mode):
         yield Declaration(annotation, depth)
     elif type(annotation).__name__ == "TypeAliasType":
         yield from inner(_aliased(annotation), depth=depth)
+    elif type(origin).__name__ == "TypeAliasType":
+        given = (functools.partial(inner, each) for each in arguments)
+        variables = dict(zip(origin.__type_params__, given, strict=False))
+        yield from inner(_aliased(origin), depth=depth, variables=variables)
+    elif type(annotation) is TypeVar and annotation in variables:
+        yield from variables[annotation](depth=depth)
     elif origin is Annotated:
         yield from (Declaration(item, depth) for item in arguments if isinstance(item, Mode))
         yield from inner(arguments[0], depth=depth)
