@@ -26,6 +26,7 @@ def test_a_writer_in_a_session_of_its_own_is_awaited(cluster, tmp_path):
     assert outcome.files["out"][1] == b"whole\n", str(outcome)
 
 
+@pytest.mark.usefixtures("one_go")
 def test_a_writer_whose_input_was_never_closed_is_named(cluster, tmp_path):
     body = """
         import subprocess

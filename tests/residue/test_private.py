@@ -83,6 +83,7 @@ DEPENDENT = {
 
 
 @pytest.mark.parametrize("name", DEPENDENT)
+@pytest.mark.usefixtures("one_go")
 def test_it_stops_once_and_is_then_right(name, cluster, tmp_path):
     expected, stopped = run_with_oracle(cluster.runner, tmp_path, DEPENDENT[name])
     assert stopped.status == 1 and AGAIN in stopped.stderr, str(stopped)
