@@ -1,6 +1,3 @@
-#: Correct scripts that are refused
-#: `sum` of a generator that refills a buffer, if its tasks return views of that. Return copies.
-#: Shows: which a generator changes
 """A generator refills one buffer, and a task returns a slice of it. `sum` adds the slices."""
 
 import numpy as np
