@@ -16,7 +16,7 @@ import tessel
 from tests.support.scripts import Runner
 
 COMMITS = {"0.1.0": "1425837", "0.2.0": "97f382e", "0.3.0": "36cc141", "0.3.1": "addd2ff"}
-COMMITS["0.3.2"] = "ab8a4c4"
+COMMITS |= {"0.3.2": "ab8a4c4", "0.4.0": "fa0f830b"}
 #: For a run that resumes a job of an earlier release.
 TAKE, REDO = ({"TESSEL_OLD_RESULTS": choice} for choice in ("take", "redo"))
 CURRENT = Path(tessel.__file__).parents[1]
@@ -52,12 +52,12 @@ def _build(release, folder):
     archive = subprocess.check_output([*git, "archive", commit, "src"])
     subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
     source = Path(folder, "src")
-    preloaded = sorted(source.glob("tessel/preload/*.c"))
+    preloaded = sorted([*source.glob("tessel/preload/*.c"), *source.glob("tessel/intercept/*.c")])
     for file in set(source.rglob("*.c")).difference(preloaded):
         _compile(file, file)
     if preloaded:
         options = ["-fno-delete-null-pointer-checks", "-Wl,-Bsymbolic", "-Wl,-z,now"]
-        options += [f"-Wl,--version-script={file}" for file in source.rglob("preload/versions.h")]
+        options += [f"-Wl,--version-script={file}" for file in source.rglob("versions.h")]
         _compile(source / "tessel/_view", "-O2", *options, *preloaded, "-ldl", "-lpthread")
     compileall.compile_dir(source, quiet=1)
     return source
