@@ -2,7 +2,6 @@
 
 import random
 import re
-from dataclasses import replace
 
 import pytest
 
@@ -41,6 +40,5 @@ def test_edited_program_resumes_to_the_right_answer(seed, cluster, tmp_path):
         write_files(tmp_path / name, {SCRIPT: source})
     actual = cluster.runner.run(tmp_path / "work")
     expected = ORACLE.run(tmp_path / "expected")
-    # A file that only an earlier version left stays.
-    assert_same(replace(expected, files=actual.files | expected.files), actual)
+    assert_same(expected, actual)  # It names each path that they did, so no leftover comes back.
     assert actual.report["skipped"]

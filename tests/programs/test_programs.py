@@ -39,6 +39,7 @@ def test_shared_objects_give_the_right_answer_or_an_error(program, seed, cluster
     assert expected.status == 0, f"Broken program: {expected}"
     if actual.status != 0 and "TaskMisuse" in actual.stderr:
         assert SCRIPT in dict(lines_named(actual.stderr)), str(actual)
+        assert expected.stdout.startswith(actual.stdout), str(actual)
     else:
         assert_same(expected, actual)
 
@@ -51,13 +52,10 @@ def test_shared_objects_that_never_change_are_not_refused(program, seed, cluster
 
 
 class DyingProgram(RichProgram):
-    """Kills itself at a few places, once at each. It leaves files to its tasks, since nothing
-    promises to undo what a script does to a file itself."""
+    """Kills itself at a few places, once at each."""
 
     def statements(self):
-        statements = super().statements() | {self.death: 2}
-        del statements[self.file_operation]
-        return statements
+        return super().statements() | {self.death: 2}
 
     def death(self):
         return f"die_once('../fuses/{self.tag()}')"

@@ -112,9 +112,7 @@ def test_right_or_refused(seed, cluster, tmp_path):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_right_after_a_kill(seed, cluster, tmp_path):
-    """The script's own changes are not undone by a resume, so here it makes none."""
-    lines = make_script(3 * seed + 1)[0].splitlines(keepends=True)
-    script = "".join(line for line in lines if not line.startswith("print(do("))
+    script, _ = make_script(3 * seed + 1)
     job = Job(tmp_path, cluster.runner, {SCRIPT: script, "d/a": "first", "d/e/b": "first"})
     job.stop_part_way()
     job.finish()

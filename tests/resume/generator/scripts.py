@@ -107,9 +107,8 @@ STEPS = {
         'fill(m, "tmp@n/in")\nstep()\nos.rename("tmp@n", f"moved@n_{m}")\nos.mkdir("tmp@n")',
     ],
     "chance": [
-        'os.makedirs("set", exist_ok=True)\nmake(m, f"set/{uuid.uuid4().hex}")\nos.listdir("set")',
-        'os.makedirs("set", exist_ok=True)\nPath(f"set/{uuid.uuid4()}").write_text(str(score(m)))\n'
-        'os.listdir("set")',
+        'os.makedirs("set", exist_ok=True)\nmake(m, f"set/{uuid.uuid4().hex}")',
+        'os.makedirs("set", exist_ok=True)\nPath(f"set/{uuid.uuid4()}").write_text(str(score(m)))',
     ],
     "undeclared": ['tessel.barrier()\nundeclared("@f")\ntessel.barrier()'],
     "log": ['logging.getLogger().warning("member %s", int(score(m)))'],
@@ -155,6 +154,7 @@ MARKERS = [
     'if not os.path.exists(f"claim@n_{m}"):\n    Path(f"claim@n_{m}").touch()\n@body',
 ]
 MEMBERS = 3
+NO_EDITS = ("nothing", "home", "query", "member")
 
 
 @dataclass(frozen=True)
@@ -197,7 +197,10 @@ def make_plan(seed):
     loop = f"for m in range({MEMBERS}):\n{textwrap.indent(body, '    ')}\n"
     way = draw.choice(["cluster"] * 4 + ["embedded", "python", "notebook"])
     stops = _stops(draw, way, MEMBERS * body.count("step()"))
-    return Plan((PRELUDE + log, loop, "last_step()\n"), way, stops)
+    # After an edit, random names rightly come back unless the script could have met them.
+    has_to_list = "uuid" in body and any(stop.then not in NO_EDITS for stop in stops)
+    end = 'os.listdir("set")\n' * has_to_list + "last_step()\n"
+    return Plan((PRELUDE + log, loop, end), way, stops)
 
 
 def _stops(draw, way, steps):

@@ -24,8 +24,6 @@ shell = IPython.InteractiveShell.instance()
 sys.exit(not all(shell.run_cell(cell).success for cell in open(sys.argv[1]).read().split("# %%")))
 """
 OLD_FILES = ("a", "b", "data/x", "data/y", "inbox/1", "inbox/2", "inbox/3")
-NO_EDITS = ("nothing", "home", "query", "member")
-SIDE_FILES = ("-wal", "-shm", "-journal")
 
 
 @dataclass(frozen=True)
@@ -42,7 +40,7 @@ class Trial:
         self.script, self.argument, self.forcing = "# %%\n".join(plan.cells), 0, 1
         self.env = {"TESSEL_HOME": str(root / "home"), "TESSEL_SLOTS": "1"}
         self.env |= {"IPYTHONDIR": str(root / "home/ipython")}
-        self.oracle, self.history, self.left = ORACLE, [], []
+        self.oracle, self.history = ORACLE, []
         if plan.way == "notebook":
             words = (sys.executable, "-c", KERNEL)
             self.oracle = Runner(words, ORACLE.env)
@@ -58,7 +56,6 @@ class Trial:
         for stop in self.plan.stops:
             if verdict := self._run_until(stop):
                 return verdict
-            self.left.append(contents(self.work))
             self._change(stop.then)
             if stop.then == "argument" and not self.is_named and (verdict := self._run_other_job()):
                 return verdict
@@ -140,7 +137,8 @@ class Trial:
         left.rename(self.work)
         with self._start(self.oracle) as running:
             expected = running.finish()
-        is_same = expected.status or got == (expected.stdout, contents(self.work))
+        error = expected.stderr.splitlines()[-1] if expected.status else ""
+        is_same = got == (expected.stdout, contents(self.work)) and error in outcome.stderr
         if is_same and outcome.status == expected.status:
             return Verdict("right", report=outcome.report)
         return Verdict("wrong", f"As another job, it should give {expected}\n{self._told(outcome)}")
@@ -168,22 +166,14 @@ class Trial:
         got = contents(self.work)
         self.work.rename(self.root / "actual")
         self._set_up()
-        first = contents(self.work)
         with self._start(self.oracle) as running:
             expected = running.finish()
         assert expected.status == 0, str(expected)
         wanted = contents(self.work)
-        is_edited = any(stop.then not in NO_EDITS for stop in self.plan.stops)
-
-        def has_returned(name):
-            """After an edit, a file that a stopped run left and the new one never made is back."""
-            is_left = any(files.get(name) == got.get(name) for files in self.left)
-            return is_edited and is_left and name not in first | wanted and not _is_remade(name)
-
         faults = [
             f"{name} is {got.get(name)!r:.200}, not {wanted.get(name)!r:.200}"
             for name in sorted(wanted | got)
-            if wanted.get(name) != got.get(name) and not has_returned(name)
+            if wanted.get(name) != got.get(name)
         ]
         if outcome.stdout != expected.stdout:
             faults.append(f"It should print:\n{expected.stdout}")
@@ -193,11 +183,6 @@ class Trial:
 
     def _told(self, last):
         return "\n".join([self.plan.way, self.plan.cells[1], *self.history, str(last)])
-
-
-def _is_remade(name):
-    """Whether the scripts remove this path again or make its like, so that it must not return."""
-    return name.startswith(("tmp", "copy", "pack", "data.old", "set/")) or name.endswith(SIDE_FILES)
 
 
 def _change_times(paths):
