@@ -342,8 +342,11 @@ def test_outputs_that_made_room_come_back_if_the_run_is_withdrawn(project):
     outputs = f"for name in 'abcdef': Path(name).write_text(name * {4 * MEGABYTE})\n"
     project.write(outputs + "Path('done').touch()")
     project.stop()
-    project.write(outputs + "os.path.exists('done')")
-    assert "looked for" in project.refusal()
+    made_room = "assert os.path.exists(run.folder + '/run-0/doubles')\n"
+    project.write(outputs + made_room + "os.path.exists('done')")
+    text = project.refusal()
+    assert "looked for" in text and "cannot come back" not in text
+    assert all(project.read(name) == name * 4 * MEGABYTE for name in "abcdef")
 
 
 def test_recorded_programs_go_first(project):

@@ -212,15 +212,17 @@ def test_two_stopped_jobs_each_take_out_their_own_rows(project):
     assert project.read("rows") == "head\nfirst\nthe second\n"
 
 
-def test_a_file_is_not_cut_under_a_running_job(project):
-    project.write(ROW.format("job"), rows="head\n", other=ROW.format("other") + PAUSE)
+@pytest.mark.parametrize(("head", "rows"), [("", "job\nother\n"), ("head\n", "head\nother\njob\n")])
+def test_a_file_is_not_cut_under_a_running_job(project, head, rows):
+    """In a table that the job began, its rows stay first."""
+    project.write(ROW.format("job"), rows=head, other=ROW.format("other") + PAUSE)
     project.stop()
     with project.start("--title", "other", "--script", "other") as other:
         other.stdout.readline()
         assert "the job 'other' is writing" in project.refusal()
         other.communicate("\n")
     project.run()
-    assert project.read("rows") == "head\nother\njob\n"
+    assert project.read("rows") == rows
 
 
 def test_a_file_is_not_cut_under_another_program(project):

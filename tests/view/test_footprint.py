@@ -176,9 +176,10 @@ def test_programs_and_their_libraries_are_noted(tmp_path):
     (work / "job").write_text("#!/bin/sh\nLD_LIBRARY_PATH=. ./dynamic && ./static")
     (work / "job").chmod(0o755)
     reads, _ = run(tmp_path, "sh('./job')")
-    misses = {name: "LOOKED?" for name in reads if name.startswith("ld-") or ".so." in name}
-    assert "libc.so.6" in misses
-    assert reads == misses | {
+    [loader] = [name for name in reads if name.startswith("ld-linux")]
+    assert reads == {
+        loader: "LOOKED?",
+        "libc.so.6": "LOOKED?",
         "job": "READ|EXECUTED",
         "dynamic": "EXECUTED",
         "libm0.so": "LOADED",
