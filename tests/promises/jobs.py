@@ -51,8 +51,6 @@ class Run:
             "TESSEL_IGNORE_ENV": "PROMISES_RUN",
             "PROMISES_NONCES": job.plan["nonces"],
         }
-        if job.plan["races"]:
-            env["NUMBA_CACHE_DIR"] = str(job.history.folder)
         self.folder = job.folder
         with open(f"{self._stem}.out", "wb") as out, open(f"{self._stem}.err", "wb") as err:
             places = {"folder": str(job.folder), "home": str(job.tessel_home)}
@@ -195,11 +193,11 @@ class Job:
         if self.run.harm in ("", "killed", "master killed", "cancelled"):
             self.run.glimpse()
 
-    def run_without_records(self, *, wholly):
+    def run_without_records(self):
         """Start its last run. The heads have lost all of its ledger, or the end of it."""
         self.run.end()
         self.start()
-        self.history.note("records lost", job=self.name, run=self.run.number, wholly=wholly)
+        self.history.note("records lost", job=self.name, run=self.run.number)
 
     def await_overtaken(self):
         for thread in self.overtaken:
@@ -291,7 +289,6 @@ class Load:
             "undeclared": 0,
             "pending": draw.choice([0, 4, 4, 4]),
             "bulk": draw.choice(self.bulks),
-            "races": draw.random() < 0.6,
             "one_machine": not self.keep,
             "every_copy_lost": False,
         }

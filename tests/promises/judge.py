@@ -6,7 +6,9 @@ import re
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
+from tests.promises.comparing import unlike_files, unlike_output
 from tests.promises.judge_stories import STORY_PROMISES, count_story, is_refusal
+from tests.promises.judge_studies import STUDY_PROMISES
 from tests.promises.scripts.marks import MARK, without_nonces
 
 ORACLE_RUN = 0
@@ -82,32 +84,21 @@ def sequential_values(job):
 
 
 def sequential_output(job):
-    true = job.comparable(job.oracle["stdout"]).splitlines()
+    true = job.comparable(job.oracle["stdout"])
     for run, end in job.ended.items():
-        whole = end["status"] == 0
-        text = end["stdout"] if whole else end["stdout"].rpartition("\n")[0]
-        lines = job.comparable(text).splitlines()
-        if lines != (true if whole else true[: len(lines)]):
-            pairs = enumerate(zip([*lines, "the end"], [*true, "the end"], strict=False))
-            at, (got, wanted) = next((at, pair) for at, pair in pairs if pair[0] != pair[1])
-            yield f"line {at + 1} of run {run} is {got[:200]!r}, not {wanted[:200]!r}"
+        text = job.comparable(end["stdout"])
+        yield from unlike_output(run, text, true, is_whole=end["status"] == 0)
 
 
 def sequential_files(job):
-    true = job.plan["files"]
     for event in job.of["files"]:
-        for path in sorted({*true, *event["files"]}):
-            got, wanted = event["files"].get(path, "absent"), true.get(path, "absent")
-            if job.comparable(got) != job.comparable(wanted):
-                yield f"{path} ends as {got[-200:]!r}, not {wanted[-200:]!r}"
+        yield from unlike_files(event["files"], job.plan["files"], job.comparable)
 
 
 def whole_versions(job):
     true = {(one["path"], job.comparable(one["text"])) for one in job.of["version"]}
     rows = job.comparable(job.plan["files"].get("rows.txt", ""))
     for seen in job.of["glimpse"]:
-        # A file that was shown is not synced at once, and may be torn until it is shown again.
-        was_cut = any(cut["time"] < seen["time"] for cut in job.of["power cut"])
         for path, text in seen["files"].items():
             if (path, job.comparable(text)) in true:
                 continue
@@ -118,7 +109,7 @@ def whole_versions(job):
                     path == "rows.txt" and rows.startswith(job.comparable(text.rpartition("\n")[0]))
                 )
             )
-            if not (is_partial and (was_cut or path.startswith(_SCRIPTS_OWN))):
+            if not (is_partial and path.startswith(_SCRIPTS_OWN)):
                 yield f"in run {seen['run']}, {path} was {text[-200:]!r}, as it never is in turn"
 
 
@@ -128,21 +119,20 @@ def _results(paths):
 
 def files_in_order(job):
     every, begun = _results(job.plan["files"]), _first_attempts(job)
-    shown = set()
+    shown = defaultdict(set)  # By run, since each undoes what the last left.
     for seen in job.of["glimpse"]:
         there, last = _results(seen["files"]), max(_results(seen["early"]), default=0)
         if late := [call for call, at in begun.items() if call < last and at > seen["by"]]:
             yield f"run {seen['run']} showed result {last} before call {min(late)} had begun"
-        if seen["run"] == 1:  # A later one sets aside what the last left.
-            if missing := {call for call in every if call < last}.union(shown) - there:
-                yield f"results {sorted(missing)} were gone, or came after {last}"
-            shown |= there
+        if missing := {call for call in every if call < last}.union(shown[seen["run"]]) - there:
+            yield f"in run {seen['run']}, results {sorted(missing)} were gone, or came after {last}"
+        shown[seen["run"]] |= there
 
 
 def _first_attempts(job):
     """Return when each call began, if clocks agree. Only its visible attempt counts, if any."""
     begun = {}
-    if job.plan.get("one_machine") and not job.records_lost:
+    if job.plan.get("one_machine"):
         for one in job.attempts:
             if one["mark"] in job.visible.get(call := _call(one), [one["mark"]]):
                 begun[call] = min(one["time"], begun.get(call, math.inf))
@@ -163,8 +153,6 @@ def fresh_inputs(job):
 
 
 def one_attempt(job):
-    if job.records_lost.get("wholly"):
-        return
     for call, marks in sorted(job.visible.items()):
         if len(marks) > 1:
             yield f"call {call} is visible as {sorted(marks)}"
@@ -183,7 +171,7 @@ def _standing(job):
 
 
 def no_rerun(job):
-    if job.plan["every_copy_lost"] or job.records_lost.get("wholly"):
+    if job.plan["every_copy_lost"]:
         return
     revoked = sum(len(batch.get("revoked", ())) for batch in job.batches)
     if revoked and not job.untraced and not any(_stale(job, job.attempts)):
@@ -203,11 +191,10 @@ def no_rerun(job):
 def resume_skips(job):
     reports = [end["report"] for end in job.ended.values() if end["status"] == 0]
     views = job.of["ledger"]
-    lost = job.plan["every_copy_lost"] or job.records_lost
-    if reports and reports[0] and views and not lost:
+    if reports and reports[0] and views and not job.plan["every_copy_lost"]:
         earlier = sum(epoch < views[-1]["epoch"] for epoch, _ in _standing(job))
         # The ledger also has the tasks that apply updates, which the report leaves out.
-        if reports[0]["skipped"] < earlier - reports[0]["helper_tasks"]:
+        if reports[0]["skipped"] < earlier - reports[0]["helper_tasks"] and not job.records_lost:
             yield f"{reports[0]['skipped']} tasks were skipped, and {earlier} had been done"
         shown = len(job.trace(before=max(job.ended))[0])
         if reports[0]["skipped"] < shown:
@@ -263,7 +250,7 @@ def bounded_window(job):
 
 def progress(job):
     last = job.ended.get(job.records_lost.get("run"))
-    refused = last is not None and is_refusal(last)
+    refused = last is not None and is_refusal(last, "records lost")
     for run, end in job.ended.items():
         if end["status"] and not end["harm"] and not (refused and end is last):
             yield f"run {run} stopped by itself, status {end['status']}: {end['stderr'][-1500:]}"
@@ -309,9 +296,10 @@ def judge(events, *, logs_lost=False):
         if job.untraced and not logs_lost:
             violations.append(Violation("one_attempt", name, f"no attempt made {job.untraced[0]}"))
         counts.update(_count(job))
-    for story in (event for event in others if event["kind"] == "story"):
+    rules = {"story": STORY_PROMISES, "study": STUDY_PROMISES}
+    for story in (event for event in others if event["kind"] in rules):
         name = f"{story['name']} ({story['plot']})"
-        for promise in STORY_PROMISES:
+        for promise in rules[story["kind"]]:
             violations += [Violation(promise.__name__, name, text) for text in promise(story)][:3]
         counts.update(count_story(story))
     return violations, counts

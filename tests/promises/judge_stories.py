@@ -2,12 +2,19 @@
 
 import itertools
 import re
+import signal
 
 from tests.promises.scripts.marks import without_nonces
 from tests.undo.harness import MARKER
 
-_MAY_REFUSE = "edit", "variable", "end", "records", "no room"
-_SAME_VALUES = "", "end", "records rolled back"
+#: The only changes after which a run may be refused, and what it must then say.
+_REFUSALS = {
+    "stage off": "--keep",
+    "end": "was stopped as it ended.*--fresh",
+    "records lost": "the heads have (lost|no record)|put back from an old copy",
+    "no room": "disks are full",
+}
+_SAME_VALUES = "", "end", "records lost"
 _LONGEST_WAIT_SECONDS, _LEAST_PACE = 20, 0.25
 
 
@@ -25,25 +32,15 @@ def _is_new_job(run):
     return "new_job" in run and not any(_differences(run, run["new_job"]))
 
 
-def is_refusal(run):
-    """Its standard error ends with a message or an exception of Tessel's, and not another's."""
+def is_refusal(run, change):
+    """Its standard error ends with Tessel's message for that change, and not another's error."""
     last = re.findall(r"^(tessel(?=[:.])|[\w.]*(?:Error|Exception)\b)", run["stderr"], re.MULTILINE)
-    return run["status"] > 0 and last[-1:] == ["tessel"]
+    says_why = change in _REFUSALS and re.search(_REFUSALS[change], run["stderr"])
+    return run["status"] > 0 and last[-1:] == ["tessel"] and bool(says_why)
 
 
 def _was_refused(run):
     return run["status"] != 0 and not run["harm"]
-
-
-def _had_finished(run):
-    """No process can erase its job and exit in one step, so a kill may fall in between.
-
-    The user can tell: every file is in place, and no job is listed. But Python has to have ended
-    by then, and the process must not be waiting. Ctrl-C can be held off, and has no such excuse.
-    """
-    killed = run["harm"] == "SIGKILL" and run["status"] != 0
-    whole = not any(_differences(run, run["oracle"]))
-    return killed and whole and not (run["listed"] or run["waiting"] or run["in_python"])
 
 
 def sequential_rerun(story):
@@ -58,10 +55,8 @@ def applied_once(story):
             continue
         if before["status"] == 0 and not _is_new_job(run):
             yield "the run after a clean finish was not a new job"
-        if before["status"] != 0 and _is_new_job(run) and not _had_finished(before):
-            seen = {
-                key: before[key] for key in ("harm", "status", "listed", "waiting", "in_python")
-            }
+        if before["status"] != 0 and _is_new_job(run):
+            seen = {key: before[key] for key in ("harm", "status", "listed")}
             yield f"every update was applied again, after a run that ended with {seen}"
     for run in filter(_was_refused, story["runs"]):
         for path, text in run["files"].items():
@@ -70,11 +65,14 @@ def applied_once(story):
 
 
 def same_values(story):
-    for before, run in itertools.pairwise(story["runs"]):
-        if run["change"] in _SAME_VALUES and not _is_new_job(run):
-            pairs = zip(before["stdout"].split("\n")[:-1], run["stdout"].split("\n")[:-1])  # noqa: B905
-            if unlike := [pair for pair in pairs if pair[0] != pair[1]]:
-                yield f"{unlike[0][0]!r} was printed, and by the next run {unlike[0][1]!r}"
+    printed = []  # By any run since the last change. A refused one prints nothing.
+    for number, run in enumerate(story["runs"]):
+        if run["change"] not in _SAME_VALUES or _is_new_job(run):
+            printed = []
+        lines = run["stdout"].split("\n")[:-1]
+        if unlike := [pair for pair in zip(printed, lines, strict=False) if pair[0] != pair[1]]:
+            yield f"{unlike[0][0]!r} was printed, and by run {number} {unlike[0][1]!r}"
+        printed += lines[len(printed) :]
 
 
 def nothing_lost(story):
@@ -106,9 +104,11 @@ def _follows_a_finished_job(before, run):
 
     A job that is still listed has yet to resume, and needs them.
     """
-    oracle = run["oracle"]
-    whole = not any(_differences(run | {"stdout": oracle["stdout"]}, oracle))
-    return run["change"] == "end" and whole and not before.get("listed")
+    return run["change"] == "end" and _has_all_files(run) and not before.get("listed")
+
+
+def _has_all_files(run):
+    return not any(_differences(run | {"stdout": run["oracle"]["stdout"]}, run["oracle"]))
 
 
 def _was_made_again(path, run, originals):
@@ -120,13 +120,11 @@ def clear_refusal(story):
         if not _was_refused(run):
             continue
         stop = f"run {number} stopped with status {run['status']}"
-        variable = run["change"].partition("variable ")[2]
-        if not run["change"].startswith(_MAY_REFUSE):
-            yield f"{stop}, and had no cause to: {run['stderr'][-600:]}"
-        elif not is_refusal(run):
-            yield f"{stop}, and no message of Tessel's: {run['stderr'][-600:]}"
-        elif variable not in run["stderr"]:
-            yield f"{stop}, and did not name {variable}: {run['stderr'][-600:]}"
+        was_killed = story["runs"][number - 1]["status"] == -signal.SIGKILL
+        if not is_refusal(run, run["change"]):
+            yield f"{stop}, and {run['change']!r} is no cause for this: {run['stderr'][-600:]}"
+        elif run["change"] == "end" and not (was_killed and _has_all_files(run)):
+            yield f"{stop}, and no finished job had been killed: {run['stderr'][-600:]}"
 
 
 def nodes_survive(story):
@@ -181,5 +179,4 @@ def count_story(story):
         "stories with a refusal": any(map(_was_refused, runs)),
         "ends: exit 0": sum(first["status"] == 0 for first, _ in ends),
         "ends: resumed or refused": sum(a["status"] != 0 and not _is_new_job(b) for a, b in ends),
-        "ends: killed once finished": sum(_had_finished(a) and _is_new_job(b) for a, b in ends),
     }

@@ -103,6 +103,8 @@ class Desk:
 class Story:
     """A context manager. README.md explains the fields of the record."""
 
+    kind = "story"
+
     def __init__(self, desk, history, plot, folder="work", originals=None):
         self.desk, self.folder, self._history = desk, desk.root / folder, history
         self.folder.mkdir()
@@ -117,7 +119,7 @@ class Story:
     def __exit__(self, *_):
         if self.process:
             self.stop(signal.SIGKILL)
-        self._history.note("story", **self.record)
+        self._history.note(self.kind, **self.record)
 
     def start(self, change="", *, stderr=None, oracle=True):
         """Run the command. `change` is what has happened since the run before."""

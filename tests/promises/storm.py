@@ -14,6 +14,7 @@ from tests.promises.faults import (  # noqa: F401  They register their faults.
     nodes,
     power,
     reruns,
+    studies,
     workers,
 )
 from tests.promises.faults.turn import FAULTS, Claims, NotNow, Turn

@@ -145,10 +145,10 @@ def empty_all_disks_but_one(events):
         event["held"] = []
 
 
-def after_lost_records(doctor, *, wholly):
+def after_lost_records(doctor):
     def both(events):
         job = last(events, "job")["job"]
-        events.append({"kind": "records lost", "job": job, "run": 2, "wholly": wholly})
+        events.append({"kind": "records lost", "job": job, "run": 2})
         doctor(events)
 
     return both
@@ -164,6 +164,19 @@ def stop_last_run(stderr):
 
 def edit_glimpse(change):
     return edit("glimpse", "files", change, run=1)
+
+
+def glimpse_after_a_power_cut(change):
+    def doctor(events):
+        seen = last(events, "glimpse", run=1)
+        events.append({"kind": "power cut", "job": seen["job"], "time": seen["time"]})
+        events.append(seen | {"run": 2, "time": seen["time"] + 1, "files": change(seen["files"])})
+
+    return doctor
+
+
+def with_a_torn_file(files):
+    return files | {"out0.bin": "torn"}
 
 
 def without_first_result(files):
@@ -187,6 +200,7 @@ def submit_among_helpers(events):
 
 
 REDRAW = edit("sync", "text", other_nonce, run=2)
+SKIP_NOTHING = edit("ended", "report", lambda report: report | {"skipped": 0})
 UPDATE_TWICE = edit_journal(lambda text: text + text.splitlines(True)[-1])
 DOCTORS = {
     "stale value": ("sequential_values", edit("sync", "text", lambda t: t.replace(":", ":0"))),
@@ -194,7 +208,9 @@ DOCTORS = {
     "line printed twice": ("sequential_output", edit("ended", "stdout", lambda t: t + t[-20:])),
     "double effect": ("sequential_files", UPDATE_TWICE),
     "stray file": ("sequential_files", edit("files", "files", lambda f: f | {"half.bin": "torn"})),
-    "torn file": ("whole_versions", edit_glimpse(lambda f: f | {"out0.bin": "torn"})),
+    "torn file": ("whole_versions", edit_glimpse(with_a_torn_file)),
+    "torn in a resumed run": ("whole_versions", glimpse_after_a_power_cut(with_a_torn_file)),
+    "gap in a resumed run": ("files_in_order", glimpse_after_a_power_cut(without_first_result)),
     "file of no turn": ("whole_versions", edit_glimpse(lambda f: f | {"journal.txt": ""})),
     "file ahead of a file": ("files_in_order", edit_glimpse(without_first_result)),
     "file ahead of a task": ("files_in_order", edit("glimpse", "by", lambda _: 0, run=1)),
@@ -205,18 +221,18 @@ DOCTORS = {
     "stale input": ("fresh_inputs", edit("attempt", "mark", lambda t: f"1{t}", run=1)),
     "mixed attempts": ("one_attempt", mix_attempts),
     "resume differs": ("one_attempt", REDRAW),
-    "old head, other values": ("one_attempt", after_lost_records(REDRAW, wholly=False)),
-    "empty head, double effect": (
-        "sequential_files",
-        after_lost_records(UPDATE_TWICE, wholly=True),
-    ),
-    "empty head, crash": ("progress", after_lost_records(stop_last_run("KeyError"), wholly=True)),
+    "empty head, other values": ("one_attempt", after_lost_records(REDRAW)),
+    "empty head, done task runs again": ("no_rerun", after_lost_records(run_done_task_again)),
+    "empty head, nothing skipped": ("resume_skips", after_lost_records(SKIP_NOTHING)),
+    "empty head, another refusal": ("progress", after_lost_records(stop_last_run("tessel: no"))),
+    "empty head, double effect": ("sequential_files", after_lost_records(UPDATE_TWICE)),
+    "empty head, crash": ("progress", after_lost_records(stop_last_run("KeyError"))),
     "refusal with no cause": ("progress", stop_last_run("tessel: no")),
     "invented value": ("one_attempt", edit_journal(other_nonce)),
     "done task runs again": ("no_rerun", run_done_task_again),
     "done twice": ("no_rerun", add_batch(done=[1])),
     "needless lineage": ("no_rerun", add_batch(redone=[1])),
-    "nothing skipped": ("resume_skips", edit("ended", "report", lambda r: r | {"skipped": 0})),
+    "nothing skipped": ("resume_skips", SKIP_NOTHING),
     "needless revocation": ("no_rerun", revoke_with_no_cause),
     "only helpers skipped": ("resume_skips", edit("ended", "report", hide_skips_among_helpers)),
     "only helpers done": ("bounded_window", submit_among_helpers),
@@ -242,7 +258,7 @@ def test_an_honest_history_passes(events):
 
 def test_a_job_whose_records_are_lost_may_be_refused(events):
     doctored = copy.deepcopy(events)
-    after_lost_records(stop_last_run("tessel: the heads have lost records"), wholly=False)(doctored)
+    after_lost_records(stop_last_run("tessel: the heads have lost records"))(doctored)
     assert judge(doctored)[0] == []
 
 

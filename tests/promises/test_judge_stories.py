@@ -11,6 +11,7 @@ from tests.promises.judge_stories import STORY_PROMISES
 from tests.promises.stories import Desk, Story, campaign_inputs
 from tests.undo.harness import MARKER
 
+ENDED = "tessel: the last run was stopped as it ended. To do that, add --fresh\n"
 ROUNDS = [at / 2 for at in range(-20, 90)]
 MEASURES = {
     "dead_nodes": [],
@@ -30,7 +31,7 @@ def honest(cluster, tmp_path_factory):
         story.leave(2, signal.SIGKILL)
         story.look()
         story.start()
-        story.end().update(listed=False, waiting=False, in_python=False)
+        story.end().update(listed=False)
         story.start("end")
         story.run["new_job"] = desk.oracle(story.record["runs"][1]["files"])
         story.end()
@@ -50,16 +51,12 @@ def change_file(path, change):
     return doctor
 
 
-def killed_as_it_ends(**fields):
-    return change_run(1, **{"harm": "SIGKILL", "status": -9} | fields)
-
-
 def refused(**fields):
     """Run 1 stops before it has changed anything."""
 
     def doctor(story):
         del story["runs"][2]
-        run = {"status": 1, "stdout": "", "stderr": "tessel: no\n", "change": "edit"}
+        run = {"status": 1, "stdout": "", "stderr": "tessel: add --keep\n", "change": "stage off"}
         run["files"] = story["left"]
         run["kept"] = [*story["left"].values(), *story["originals"].values()]
         story["runs"][1].update(run | fields)
@@ -68,7 +65,12 @@ def refused(**fields):
 
 
 def refuse_once_all_is_done(story):
-    refused(change="end", kept=[], files=story["runs"][1]["files"])(story)
+    refused(change="end", stderr=ENDED, kept=[], files=story["runs"][1]["files"])(story)
+
+
+def refuse_after_ctrl_c(story):
+    refuse_once_all_is_done(story)
+    story["runs"][0].update(harm="SIGINT", status=130)
 
 
 def refuse_a_listed_job(story):
@@ -83,6 +85,13 @@ def resume_after_a_clean_finish(story):
 def print_other_draws(story):
     first, rest = story["runs"][1]["stdout"].split("\n", 1)
     story["runs"][1]["stdout"] = f"{first[:-12]}{'0' * 12}\n{rest}"
+
+
+def redraw_after_a_refusal(story):
+    story["runs"][1]["change"] = "records lost"
+    refusal = story["runs"][1] | {"status": 1, "stdout": ""}
+    print_other_draws(story)
+    story["runs"].insert(1, refusal)
 
 
 def turn_stage_off_and_lose_its_file(story):
@@ -112,13 +121,11 @@ DOCTORS = {
     ),
     "stray file": ("sequential_rerun", change_file("half.txt", lambda _: "torn")),
     "Ctrl-C, then a new job": ("applied_once", change_run(1, harm="SIGINT", status=130)),
-    "listed, yet a new job": ("applied_once", killed_as_it_ends(listed=True)),
-    "waiting, yet a new job": ("applied_once", killed_as_it_ends(waiting=True)),
-    "in Python, yet a new job": ("applied_once", killed_as_it_ends(in_python=True)),
-    "unfinished, yet a new job": ("applied_once", killed_as_it_ends(stdout="")),
+    "kill -9, then a new job": ("applied_once", change_run(1, harm="SIGKILL", status=-9)),
     "no new job": ("applied_once", resume_after_a_clean_finish),
     "refused too late": ("applied_once", refused(files={"hours.txt": "one\none\n"})),
     "done task runs again": ("same_values", print_other_draws),
+    "lost job starts again": ("same_values", redraw_after_a_refusal),
     "stage's output gone": ("nothing_lost", turn_stage_off_and_lose_its_file),
     "input changed": ("nothing_lost", change_file("run0/input.nml", lambda _: "")),
     "other folder takes a file": ("nothing_lost", lambda s: s["looks"][0].pop("plot0.txt")),
@@ -128,8 +135,15 @@ DOCTORS = {
     "end refused half way, with no originals": ("nothing_lost", refused(change="end", kept=[])),
     "listed, with no originals": ("nothing_lost", refuse_a_listed_job),
     "needless refusal": ("clear_refusal", refused(change="")),
-    "crash": ("clear_refusal", refused(stderr="tessel: resuming\nFileNotFoundError: run0\n")),
-    "variable not named": ("clear_refusal", refused(change="variable SCENARIO")),
+    "crash": ("clear_refusal", refused(stderr="tessel: --keep\nFileNotFoundError: run0\n")),
+    "new variable refused": (
+        "clear_refusal",
+        refused(change="variable SCENARIO", stderr="tessel: SCENARIO"),
+    ),
+    "new argument refused": ("clear_refusal", refused(change="edit")),
+    "full store, other words": ("clear_refusal", refused(change="no room")),
+    "end refused half way": ("clear_refusal", refused(change="end", stderr=ENDED)),
+    "Ctrl-C, then a refusal": ("clear_refusal", refuse_after_ctrl_c),
     "node dies": ("nodes_survive", lambda story: story["dead_nodes"].append(1)),
     "store overflows": ("store_within_limit", measure("store", most=45)),
     "lines dropped": ("whole_standard_error", measure("stderr", arrived=99)),
@@ -138,9 +152,8 @@ DOCTORS = {
 }
 EXCUSED = {
     "as it was": lambda _: None,
-    "killed on its way out": killed_as_it_ends(),
     "a refusal once all is done": refuse_once_all_is_done,
-    "a clear refusal of an edit": refused(),
+    "a question about a stage that is off": refused(),
 }
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import subprocess
 import time
 
 import psutil
@@ -9,18 +10,6 @@ import psutil
 from tests.promises.faults.desks import embedded_desk, shared_desk, tell
 from tests.promises.faults.turn import NotNow, fault
 from tests.promises.testbed import descendants, send
-
-_WATCH_SECONDS = 0.3
-
-
-def _watch(story, seconds):
-    """Sleep. Return whether the script spent the last of that time waiting for something."""
-    script, start, asleep = psutil.Process(story.process.pid), time.monotonic(), []
-    while story.running and (passed := time.monotonic() - start) < seconds:
-        if passed > seconds - _WATCH_SECONDS:
-            asleep.append(script.status() == psutil.STATUS_SLEEPING)
-        time.sleep(0.002)
-    return seconds > _WATCH_SECONDS and sum(asleep) > 0.95 * len(asleep) > 20
 
 
 def _await_closing(story):
@@ -46,7 +35,6 @@ def _interrupt_the_end(turn, number, *, embedded):
     node = None if embedded else turn.node("disks")
     desk = embedded_desk(turn) if embedded else shared_desk(turn)
     story = tell(turn, desk)
-    (sign := desk.root / "in-python").touch()  # The script's process removes it as it exits.
     story.start()
     story.reach(3, passing=2)
     if not story.running:
@@ -59,14 +47,14 @@ def _interrupt_the_end(turn, number, *, embedded):
     send(paused, signal.SIGSTOP)
     try:
         seconds = turn.random.uniform(0, 2.2) if slow else 0.4 * turn.random.random() ** 2
-        story.run["waiting"] = _watch(story, seconds)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            story.process.wait(seconds)
         if story.running:
             turn.strike(story.record["name"])
         first = story.stop(number)
     finally:
         send(paused, signal.SIGCONT)
     time.sleep(turn.pick([0, 0.5, 3]))
-    first["in_python"] = sign.exists()
     first["listed"] = bool(desk.unfinished())
     story.start("end")
     story.run["new_job"] = desk.oracle(story.record["originals"] | first["oracle"]["files"])

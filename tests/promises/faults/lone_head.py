@@ -27,7 +27,6 @@ def _lose_records(turn, copied, *script):
     """The head's disk is copied "never", "before" the job or "during" it, and later put back."""
     desk, cluster = private_desk(turn, *script, nodes=turn.pick([2, 3, 4]), slots=1)
     story, copy = tell(turn, desk), cluster.folder / "copy of the head"
-    change = "records rolled back" if copied == "during" else "records lost"
     turn.strike(story.record["name"])
 
     def put_back(disk):
@@ -47,11 +46,11 @@ def _lose_records(turn, copied, *script):
         _restart_head(cluster, put_back)
     else:  # The script lives through it.
         story.reach(pause, passing=pause - 1)
-        story.run["change"] = change
+        story.run["change"] = "records lost"
         _restart_head(cluster, put_back)
         if not story.end()["status"]:
             return
-    story.rerun(change)
+    story.rerun("records lost")
 
 
 @fault(2, "testbed")
@@ -69,7 +68,6 @@ def lose_records_under_load(turn):
     """The same for the cluster under load. Each of its jobs gets one more run, and is then over."""
     testbed, [head] = turn.testbed, turn.testbed.heads
     turn.claim("disks", "network", *testbed.members)
-    known = [job for job in turn.load.jobs if job.ledger.id]
     rolled_back = turn.random.random() < 0.5
     if rolled_back:
         shutil.rmtree(head.old_disk, ignore_errors=True)
@@ -89,7 +87,7 @@ def lose_records_under_load(turn):
     bounce(turn, [head], lose)
     testbed.await_ready(testbed.members)
     for job in jobs:
-        job.run_without_records(wholly=not (rolled_back and job in known))
+        job.run_without_records()
     for job in jobs:
         await_recovery(job.run.is_done, f"{job.name} to end or be refused")
         job.finish()

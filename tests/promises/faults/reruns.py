@@ -19,20 +19,20 @@ def _stopped_story(turn):
     return story
 
 
-def _edit(turn, old, new):
+def _edit(turn, old, new, change="edit"):
     """The edited script may be killed too, before it has got far."""
     story = _stopped_story(turn)
     story.desk.edit(old, new)
     if turn.random.random() < 0.4:
-        story.start("edit")
+        story.start(change)
         time.sleep(turn.random.uniform(0.2, 2))
         story.stop(signal.SIGKILL)
-    story.rerun("edit")
+    story.rerun(change)
 
 
 @fault(3, "testbed")
 def turn_stage_off(turn):
-    _edit(turn, "RUN_MODELS = True", "RUN_MODELS = False")
+    _edit(turn, "RUN_MODELS = True", "RUN_MODELS = False", "stage off")
 
 
 @fault(2, "testbed")

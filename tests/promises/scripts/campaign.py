@@ -4,7 +4,6 @@ Whatever a task makes ends in a nonce, so a task that ran again shows. At each p
 reads a line of input, and fails if that says so.
 """
 
-import ctypes
 import os
 import subprocess
 import sys
@@ -53,19 +52,6 @@ def pause(number):
         raise NameError("a typo in the plot")
 
 
-class Last:
-    """Once Python has ended, the C library removes a file. The process is then all but gone."""
-
-    def __init__(self):
-        self.library = ctypes.CDLL(None)
-        self.library.strdup.restype = ctypes.c_void_p
-        self.path = ctypes.c_void_p(self.library.strdup(b"../in-python"))
-
-    def __del__(self):
-        self.library["__cxa_atexit"](self.library.unlink, self.path, None)
-
-
-last = Last()
 # The first call goes here.
 if RUN_MODELS:
     for member in range(MEMBERS):

@@ -17,21 +17,23 @@ MARK = re.compile(r"(\d+):[0-9a-f]{12}~([0-9a-f]{12})")
 LONG_SECONDS = 1
 
 
-def _setting(key):
+def setting(key):
     # A variable that a task's code names in full counts as part of that code on a resume.
     return os.environ[f"PROMISES_{key}"]
 
 
 def open_log(kind):
-    """Return a descriptor of this machine's part of the history."""
-    folder, job, run = map(_setting, ("HISTORY", "JOB", "RUN"))
+    """Return a descriptor of this machine's part of the history, if one is kept."""
+    folder, job, run = map(setting, ("HISTORY", "JOB", "RUN"))
+    if not folder:
+        return os.open(os.devnull, os.O_WRONLY)
     os.makedirs(folder, exist_ok=True)
     flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT
     return os.open(f"{folder}/{job}-{run}-{kind}.jsonl", flags, 0o666)
 
 
 def note_in(log, kind, **fields):
-    event = {"kind": kind, "time": time.time(), "job": _setting("JOB"), "run": int(_setting("RUN"))}
+    event = {"kind": kind, "time": time.time(), "job": setting("JOB"), "run": int(setting("RUN"))}
     os.write(log, f"\n{json.dumps(event | fields)}".encode())
 
 
@@ -41,7 +43,7 @@ def note(kind, **fields):
 
 
 def is_oracle():
-    return _setting("RUN") == "0"
+    return setting("RUN") == "0"
 
 
 def without_nonces(text):
@@ -51,9 +53,11 @@ def without_nonces(text):
 def attempt(call, inputs, seconds=0):
     """Log an attempt that has read `inputs`, spend its time, and return its mark."""
     truth = hashlib.sha256(without_nonces(f"{call} {inputs}").encode()).hexdigest()[:12]
-    nonce = os.urandom(6).hex() if _setting("NONCES") == "random" else truth
+    nonce = os.urandom(6).hex() if setting("NONCES") == "random" else truth
     mark = f"{call}:{truth}~{nonce}"
     note("attempt", mark=mark, inputs=inputs, seconds=seconds)
+    if not setting("HISTORY"):
+        print("task", mark, *inputs)
     if seconds >= LONG_SECONDS:
         note("long")
     if seconds and not is_oracle():  # The oracle need not wait.

@@ -468,6 +468,9 @@ class Program:
         tessel.barrier()
         if bulk:
             self.show_sums()
+        self.show_all()
+
+    def show_all(self):
         self.show("values", [unpack(value) for value in tessel.sync(self.values)])
         self.show("states", [(unpack(state["data"]), state["steps"]) for state in self.states])
         self.show("grid", [unpack(row) for row in self.grid])
@@ -476,10 +479,9 @@ class Program:
         self.show("scores", f"{score!r} {scores.tolist()} {trail}")
 
 
-# Every attempt logs there. Tessel leaves a library's cache alone too.
-if os.environ["PROMISES_HISTORY"] != os.environ.get("NUMBA_CACHE_DIR"):
-    getattr(tessel, "untracked", str)(os.environ["PROMISES_HISTORY"])
-versions.record()
-Program(int(sys.argv[1])).run(int(sys.argv[2]), *map(float, sys.argv[3:]))
-note("gate")
-sys.stdin.readline()
+if __name__ == "__main__":
+    tessel.untracked(os.environ["PROMISES_HISTORY"])  # Every attempt logs there.
+    versions.record()
+    Program(int(sys.argv[1])).run(int(sys.argv[2]), *map(float, sys.argv[3:]))
+    note("gate")
+    sys.stdin.readline()
