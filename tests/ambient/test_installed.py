@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.cases import Case, check_case, lines_named, read_table
+from tests.support.cases import Case, check_case, check_goes, lines_named, read_table
 from tests.support.clusters import running_cluster
 from tests.support.scripts import (
     EMBEDDED,
@@ -54,13 +54,14 @@ def test_made_up_library(case, site, cluster, tmp_path):
     expected, actual = run_with_oracle(runner, tmp_path, case.files)
 
     assert expected.status == 0, str(expected)
+    if case.is_refused and case.name.startswith("settings/"):
+        assert re.search("leaves the setting|has left in|tasks seed", actual.stderr), str(actual)
     if allowed := case.marked("stops here"):
         assert actual.status != 0 and allowed & lines_named(actual.stderr), str(actual)
         assert expected.stdout.startswith(actual.stdout), str(actual)
-        is_named = re.search("leaves the setting|has left in|tasks seed", actual.stderr)
-        assert is_named or not case.name.startswith("settings/"), str(actual)
         return
     assert_same(expected, actual)
+    check_goes(case, actual)
     if sent := re.search(r"# sent: (\d+)", script):
         assert actual.report["submitted"] == int(sent[1]), str(actual)
 
@@ -121,7 +122,7 @@ def test_resume_names_a_cache_that_it_did_not_compare(cells, site, tmp_path):
             import sys; sys.path.append({str(site)!r})
             import mesh, tessel
             areas = [*map(mesh.area, range({count}))]
-            tessel.sync(tessel.task(lambda: mesh.total_area())())
+            tessel.sync(tessel.task(lambda: mesh.area(1))())
             raise RuntimeError
         """
         write_files(tmp_path, {SCRIPT: script})
@@ -178,6 +179,7 @@ def test_growing_cache_outlasts_a_loss(victim, site, tmp_path):
         assert (outcome.status, outcome.stdout) == (0, f"{expected}\n"), str(outcome)
 
 
+@pytest.mark.usefixtures("one_go")
 def test_same_command_waits_for_a_task_that_changed_a_setting(site, tmp_path):
     script = f"""
         import sys; sys.path.append({str(site)!r})
@@ -228,6 +230,7 @@ def test_draw_goes_on_from_a_seeding_that_was_not_foreseen(library, body, ending
 
 
 @pytest.mark.parametrize("method", ["fill", "compute", "slide", "choose", "append", "register"])
+@pytest.mark.usefixtures("one_go")
 def test_tasks_first_change_on_the_side_stops_the_job_and_is_then_right(method, site, tmp_path):
     script = f"""
         import sys; sys.path.append({str(site)!r})

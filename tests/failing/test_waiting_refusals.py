@@ -35,6 +35,7 @@ ENDINGS = {
 
 
 @pytest.mark.parametrize("ending", ENDINGS)
+@pytest.mark.usefixtures("one_go")
 def test_it_is_shown_and_no_file_has_the_wrong_draw(ending, cluster, tmp_path):
     write_files(tmp_path, {SCRIPT: START + ENDINGS[ending]})
     outcome = cluster.runner.run(tmp_path)
