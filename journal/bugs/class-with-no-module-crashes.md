@@ -1,11 +1,13 @@
-# A class with no module crashed every call
+# A class with no module crashed any call
 
-**Found by** a model-run tester of everyday scripts.
+**Found by** a model-run tester (`sympy_function_crashes_any_call`).
 
-**How it showed.** After `y = sympy.Function("y")` and `y(t)` in the script, a call of any task raised `'NoneType'
-object has no attribute 'startswith'`.
+**How it showed.** An `AttributeError`, once SymPy's `Function('y')(t)` existed.
 
-**Cause.** `_has_copies` in `values/identity.py` takes `__module__` for a string. It runs for each `id`, also that in
-`look` of `script/ambient/installed/subclasses.py`.
+**Cause.** Its `__module__` is `None`, and was taken for a string.
 
-**Open.** `tests/open_bugs/scripts/class_with_no_module_crashes.py` shows it.
+**Fix.** It is made one first.
+
+**Cost.** None is known.
+
+**Test.** `class-has-no-module`, in `tests/libraries/cases/whole.txt`.

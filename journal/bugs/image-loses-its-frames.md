@@ -1,10 +1,14 @@
 # An image lost its frames
 
-**Found by** a model-run tester of everyday scripts.
+**Found by** a model-run tester (`image_loses_its_frames`).
 
-**How it showed.** A task counted 1 frame in a TIFF file of 3. The status was 0.
+**How it showed.** A TIFF of three frames had one in a task.
 
-**Cause.** Its pickle has the current frame alone. `_readers_of` in `ambient/installed/wholeness.py` keeps only the
-properties that a copy can answer, so one that raises there is never compared.
+**Cause.** Its pickle has the current frame. The copy's `n_frames` raises, and readers that fail on a copy were dropped.
 
-**Open.** `tests/open_bugs/scripts/image_loses_its_frames.py` shows it.
+**Fix.** Such a property counts as lost if the original's gives a number over 1. Counting every value would have made single
+images serial.
+
+**Cost.** Those calls run in the script.
+
+**Test.** `image-keeps-its-frames`, in `tests/libraries/cases/whole.txt`.

@@ -1,12 +1,15 @@
-# A partial shifted the parts of a result
+# A `partial` shifted the parts of a result
 
-**Found by** a model-run tester of everyday scripts.
+**Found by** a model-run tester (`partial_shifts_results_parts`).
 
-**How it showed.** A task returned its settings with its result, and the lower bounds came back as the upper ones. The
-status was 0. A returned Dask array raised `invalid partial state`.
+**How it showed.** In `{**cfg, 'best': x}`, `lower` was `upper`, with status 0.
 
-**Cause.** `worker/sharing.py` numbers an output's objects, and `_meetings` then asks each source for its `__dict__`.
-That makes one for a `partial`, whose pickle then has one more object. So the sync puts the script's own objects in at
-the wrong numbers.
+**Cause.** A compiled object makes its `__dict__` when first asked, and its pickle then has one more object. A worker asked
+between numbering a result's parts and storing them.
 
-**Open.** `tests/open_bugs/scripts/partial_shifts_parts_of_result.py` shows it.
+**Fix.** The `__dict__` is made before every pickle, so it does not matter who asks or when. A sync that would put an object of
+another class in a copy's place is `Unfit`.
+
+**Cost.** Calls that get a `partial` have other fingerprints than in 0.4.0.
+
+**Test.** `partial-does-not-shift-the-parts-of-a-result`, in `tests/values/cases/objects.txt`.

@@ -303,6 +303,7 @@ def _set_contents(value: Any, base: Any, contents: Any) -> None:
 
 def _reduce_as_pickle_does(value: Any) -> Any:
     cls: Any = type(value)
+    own_dict(value)  # A compiled object makes that at any look, which would renumber its pickle.
     return cls.__reduce_ex__(value, 4)
 
 

@@ -48,7 +48,6 @@ def reduce(value: Any, can_travel: Callable[[Any], bool]) -> Any:
 
 
 def reduce_librarys(value: Any, can_travel: Callable[[Any], bool]) -> Any:
-    # Asking a compiled class for a `__dict__` makes one, which can show in its pickle.
     is_open = reducers.says_how_to_pickle(cls := type(value)) and not reducers.is_compiled_class(
         cls
     )

@@ -9,6 +9,7 @@ import contextlib
 import enum
 import functools
 import inspect
+import io
 import logging
 import re
 import sys
@@ -157,6 +158,11 @@ def _readers_of(copy: Any) -> dict[str, Reader]:
             found |= _readers_of_part(name, reader, copy)
         readings = _read(found, copy)
         _readers[cls] = {name: found[name] for name in found if readings[name] is not None}
+        _readers[cls] |= {
+            name: functools.partial(_count, name)
+            for name in found
+            if type(getattr(cls, name, None)) is property and _is_broken(name, copy)
+        }
     return _readers[cls]
 
 
@@ -189,6 +195,18 @@ def _floats(outer: Reader, inner: Reader, value: Any) -> bytes:
     return array.tobytes() if array.dtype.kind == "f" and array.ndim else b""
 
 
+def _is_broken(name: str, copy: Any) -> bool:
+    try:
+        return not hasattr(copy, name)
+    except Exception:  # As in `_read`.
+        return False
+
+
+def _count(name: str, value: Any) -> int:
+    """A copy that cannot count its parts, as an image's cannot its frames, has kept only one."""
+    return max(1, count) if type(count := getattr(value, name, None)) is int else 1
+
+
 def _attribute(name: str, value: Any) -> Any:
     return getattr(value, name)
 
@@ -215,10 +233,11 @@ def _is_plain(value: Any) -> bool:
 
 
 def _is_handle(item: Any) -> bool:
-    """Say whether an attribute leads into compiled code."""
+    """Say whether an attribute leads into compiled code, or into a file."""
     cls = type(item)
     return (
         is_opaque(cls)
+        or issubclass(cls, io.BufferedIOBase)
         or cls.__module__ in ("ctypes", "_cffi_backend")
         or (
             is_foreign(cls)

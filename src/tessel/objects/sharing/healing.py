@@ -20,6 +20,7 @@ from tessel.objects.sharing.kept import Keeper
 from tessel.objects.sharing.originals import Fault, Form, Place
 from tessel.usercode.sites import has_finalizer
 from tessel.values import codec, hooks, reducers
+from tessel.values.errors import Unfit
 from tessel.values.report import Window
 from tessel.values.windows import Extent, through
 
@@ -90,6 +91,7 @@ class Healing:
     def _like(self, tag: int, copy: Any) -> Any:
         for _, form in self._places[tag]:
             if (own := self._own(form, copy)) is not None:
+                _require_same_class(own, copy)
                 self.healed.append(tag)
                 if has_finalizer[type(copy)]:
                     native.skip_finalizer(copy)
@@ -159,6 +161,15 @@ class Healing:
         return all(
             [f.original for _, f in place if f.view != ()][:1] == [form.original]
             for place in places
+        )
+
+
+def _require_same_class(own: Any, copy: Any) -> None:
+    """Tags are out of step if a pickle has had other parts from one time to the next."""
+    if native.real_type(own).__name__ != type(copy).__name__ and not is_array(own):
+        raise Unfit(
+            f"a result shares a {type(copy).__name__} with an argument, and Tessel has lost track"
+            " of it. Have the task return a copy"
         )
 
 
