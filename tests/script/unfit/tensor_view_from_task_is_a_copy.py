@@ -1,6 +1,3 @@
-#: Correct scripts that are refused
-#: A task returns a slice of a tensor that it was given. Return a clone.
-#: Shows: one of the two is a tensor
 # needs torch
 """A task returns a slice of a tensor. It misses the script's later change of that tensor, with no error.
 
