@@ -1,5 +1,3 @@
-"""A generator refills one buffer, and a task returns a slice of it. `sum` adds the slices."""
-
 import numpy as np
 
 import tessel
