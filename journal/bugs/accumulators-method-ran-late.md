@@ -9,6 +9,7 @@
 **Fix.** Only the methods of Python's own containers are put off. If the script finds other code on an update's way: the
 call runs as `ReadWrite`, so such calls run one after another. A replay that meets a method which the script could not
 see raises `Unfit`.
+So does one in which an operator of the user's changes its operand.
 
 **Test.** The cases of those names in `tests/conformance/cases/accumulate.txt`, and
 `method-of-a-part-changes-its-operand`.

@@ -19,6 +19,7 @@ from typing import NoReturn
 
 from tessel.client.link import JobStopped, Link
 from tessel.protocol.script import Report
+from tessel.usercode import unsent
 from tessel.usercode.catchers import TooLateToCatch
 from tessel.usercode.gating import loader
 from tessel.usercode.sites import Sites, Split
@@ -263,6 +264,7 @@ class Failures:
             self._sites.of_replays.get(report.ticket, [report.site] * (log + 1))[log]
         ]
         error = error if error is not None else TaskCrashed(f"task {site.name}: {report.crash}")
+        error = unsent.in_place_of(error, site.function)
         _add_note(error, site.note())
         if isinstance(error, Unfit | CannotTravel):
             error.sites = (site.number,)

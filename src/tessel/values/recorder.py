@@ -97,7 +97,8 @@ class Recording:
             self._steps.append(("settings", [], changes))
         if method in _GOING_THROUGH and len(operands) > 1 and _is_iterator(operands[1]):
             operands = operands[0], list(operands[1]), *operands[2:]
-        if method in _LOOKING_UP and len(operands) > 1 and not self._shadows:
+        is_counting = name[1:] in _IN_PLACE and issubclass(type(operands[1]), dict)
+        if (is_counting or method in _LOOKING_UP) and len(operands) > 1 and not self._shadows:
             self._keys += _found_by_identity(operands[1])
         if name[1:] in _IN_PLACE and may_take_over(type(operands[1])):
             self.taken_over_by = type(operands[1]).__name__
@@ -133,7 +134,7 @@ class Recording:
         # It is called again if the task's outputs cannot be stored.
         last: list[Step] = [("borrowed", sorted(shared), {})] if shared else []
         if type(self._shadows.get(0)) is not np.ndarray and (views := _overlapping(self.offered)):
-            data = b"".join(codec.encode(list(views.values()), origin=immutables.running))
+            data = _encoded(list(views.values()))
             last.append(("views", [(_VALUE, list(views), data)], {}))
         steps = codec.dumps(self._steps + last)
         return Sheaf(steps, self._blocks) if self._blocks else steps
@@ -169,7 +170,7 @@ class Recording:
         group = inside if inside and inside[0] is value else [value, *inside]
         slots: list[int | None] = [None] * (len(group) - len(inside))
         slots += [self._slots.setdefault(id(item), len(self._slots)) for item in inside]
-        data = b"".join(codec.encode(group, origin=immutables.running))
+        data = _encoded(group)
         hooks.set_aside(len(data) * (1 if id(value) in self._logged else 2))  # The operand stays.
         if inside:
             self._kept += inside
@@ -366,6 +367,10 @@ def data_of(operand: tuple[Any, ...], log: Log) -> Block:
     return log.read(data).toreadonly() if type(data) is int and isinstance(log, Sheaf) else data  # type: ignore[return-value]
 
 
+def _encoded(group: list[Any]) -> bytes:
+    return b"".join(codec.encode(group, origin=immutables.running))
+
+
 def _is_joined(pieces: list[codec.Buffer], data: bytes) -> bool:
     starts = [0, *itertools.accumulate(map(len, pieces))]
     return starts[-1] == len(data) and all(map(data.startswith, pieces, starts))
@@ -405,7 +410,14 @@ class _Replay:
                 if name == "call" and operands[0][0] == _HANDLE:
                     _require_plain(operand(operands[0]))
                 named = {key: operand(value) for key, value in keywords.items()}
-                self._handles.append(OPERATIONS[name](*map(operand, operands), **named))
+                given = list(map(operand, operands))
+                is_users = (
+                    bool(given) and name not in ("refresh", "getattr") and _is_users[type(given[0])]
+                )
+                before = _encoded(given[1:]) if is_users else None
+                self._handles.append(OPERATIONS[name](*given, **named))
+                if is_users and _encoded(given[1:]) != before:
+                    raise _too_late(type(given[0]), f"__{name}__")
         may_reach_any = any(map(_has_code.__getitem__, map(type, self._handles)))
         after_log(number, None if may_reach_any else self._handles)
         return self._copies
@@ -438,10 +450,17 @@ def _require_plain(method: Any) -> None:
     cls, name = type(getattr(method, "__self__", method)), getattr(method, "__name__", "__call__")
     home = next((base for base in cls.__mro__ if name in vars(base)), None)
     if home is None or not is_plain_container(home):
-        raise unfit(
-            f"the task's update of an Accumulate argument runs {cls.__name__}.{name}, which cannot"
-            " be put off until after the task. Declare it ReadWrite"
-        )
+        raise _too_late(cls, name)
+
+
+def _too_late(cls: type, method: str) -> BaseException:
+    return unfit(
+        f"the task's update of an Accumulate argument runs {cls.__name__}.{method}, which cannot"
+        " be put off until after the task. Declare it ReadWrite"
+    )
+
+
+_is_users = ByClass(is_user_class)
 
 
 @ByClass

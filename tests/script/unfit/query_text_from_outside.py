@@ -1,7 +1,3 @@
-#: Correct scripts that are refused
-#: A pandas query that names a global with `@`, if its text is not in the script: pandas says that the name is
-#: undefined.
-#: Shows: UndefinedVariableError
 """A pandas query that names a global is not spelt out in the script."""
 
 import pandas as pd

@@ -1,6 +1,3 @@
-#: Hangs, crashes, stopped jobs and slowness
-#: `pl.sql` in a task does not find a global frame by name. Pass the frame.
-#: Shows: 'gauges' was not found
 """A global that a task names only in the text of a query does not travel, and polars says that there is no such table.
 
 It passes if the frame is the task's argument.
