@@ -111,7 +111,7 @@ That took the median gap from 1.16-1.22 ms to 1.06-1.09, or 0.2% of a task. `pyt
 
 ## Not followed
 
-Inline system calls in a dynamic program; `fts_open` from libc, which shows private paths; `wordexp`; a
+Inline system calls in a dynamic program; a
 child that writes after its task has ended; a shell that stays in an undeclared folder while another
 process renames it. Attributes of the disk's folders are changed in place. A traced program's open for
 writing copies the file at once.

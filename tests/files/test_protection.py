@@ -105,6 +105,41 @@ def test_a_task_protects_the_folder_that_it_made_for_its_outputs(tmp_path, stops
     assert outcome.stdout == "False 2\nTrue 3\n", str(outcome)
 
 
+def test_a_task_protects_the_scripts_folder_around_its_outputs(tmp_path):
+    source = HOLDERS.replace("history.parent.mkdir()", "pass")
+    write_files(work := tmp_path / "work", {SCRIPT: source, "kept/restart": "old", "../go": ""})
+    (work / "opened").mkdir()
+    outcome = Runner((*ORDINARY, sys.executable)).run(work)
+    assert outcome.stdout == "False 2\nTrue 3\n", str(outcome)
+    assert outcome.files["kept/restart"][1] == b"restart"
+
+
+UNREADABLE = """
+import os, time, tessel
+
+@tessel.task
+def check(gate):
+    limit = time.monotonic() + 2  # If all is well, the script waits for this call.
+    while not os.path.exists(gate) and time.monotonic() < limit:
+        time.sleep(0.01)
+    raise ValueError
+
+check(gate := tessel.untracked(os.path.abspath("gate")))
+for name in "secret", "other":
+    open(name, "w").close()
+os.mkdir(gate)
+"""
+
+
+def test_a_file_that_may_not_be_read_is_not_destroyed_ahead_of_a_call(tmp_path):
+    write_files(tmp_path, {SCRIPT: UNREADABLE, "secret": "old", "other": "old"})
+    (tmp_path / "secret").chmod(0o200)
+    blind = ORDINARY and (ORDINARY[0], f"{ORDINARY[1]},-dac_read_search")
+    with Runner((*blind, sys.executable)).start(tmp_path) as running:
+        assert running.wait() == 1 and "ValueError" in running.stderr, str(running)
+    assert [(tmp_path / name).stat().st_size for name in ("secret", "other")] == [3, 3]
+
+
 @pytest.mark.skipif(not ORDINARY, reason="only root can give a file away")
 def test_a_task_may_replace_anothers_file_but_not_write_it(tmp_path):
     source = SOURCE.replace("os.chmod(name, 0o444)", "os.chown(name, 65534, 65534)")

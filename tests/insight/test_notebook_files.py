@@ -100,6 +100,24 @@ def test_what_the_next_kernel_does_not_make_again_returns(tmp_path, cell):
     assert (tmp_path / "figure").exists()
 
 
+def test_a_kernel_whose_first_call_was_refused_does_not_finish_the_job(tmp_path):
+    (tmp_path / "table").write_text("head ")
+    with kernel(tmp_path, **NAMED) as notebook:
+        notebook.run(SETUP)
+        notebook.run(ROW.format("row"))
+    with kernel(tmp_path, **NAMED) as notebook:
+        notebook.run(SETUP)
+        refusal = notebook.finish(notebook.start("open('log', 'w').close(); square(2)"))
+        assert refusal.error
+        shut_down(notebook)
+    await_cluster_end()
+    with kernel(tmp_path, **NAMED) as notebook:
+        notebook.run(SETUP)
+        notebook.run(f"{ROW.format('row')}\nsquare(2)")
+        shut_down(notebook)
+    assert (tmp_path / "table").read_text() == "head row "
+
+
 def test_a_renamed_notebook_takes_its_job_along(tmp_path):
     untitled, renamed = tmp_path / "Untitled.ipynb", tmp_path / "ocean.ipynb"
     for file, row in (untitled, "ocean"), (untitled, "ice"), (renamed, "ocean"):

@@ -30,20 +30,37 @@ def unpack(folder: tessel.ReadWriteDir, marks):
     while not os.path.exists(f"{marks}/go"):
         time.sleep(0.02)
 
+@task
+def move(folder: tessel.ReadWriteDir, marks):
+    os.path.getmtime(f"{folder}/2000")
+    os.rename(folder, "aside")
+    Path(marks, "begun").touch()
+    while not os.path.exists(f"{marks}/go"):
+        time.sleep(0.02)
+    os.rename("aside", folder)
+    shutil.copy2("archive", f"{folder}/draft")
+    os.rename(f"{folder}/draft", f"{folder}/2002")
+
 globals()[sys.argv[2]]("run", tessel.untracked(sys.argv[1]))
 """
 
 
-@pytest.mark.parametrize("way", ["extend", "unpack", "half way", "everything"])
-def test_what_a_cleaner_takes_is_not_the_tasks_own_removal(tmp_path, way):
+@pytest.mark.parametrize(
+    ("function", "way"),
+    [
+        *((function, "half way") for function in ("extend", "unpack", "move")),
+        *((function, "old files") for function in ("extend", "unpack")),
+        ("extend", "everything"),
+    ],
+)
+def test_what_a_cleaner_takes_is_not_the_tasks_own_removal(tmp_path, function, way):
     (marks := tmp_path / "marks").mkdir()
     old = {"run/2000": "data", "run/2001": "data", "archive": "data"}
     write_files(work := tmp_path / "work", {"script.py": HEADER + SOURCE, **old})
     for days, name in enumerate(old, 1):
         os.utime(work / name, (days * 86400, days * 86400))
     with running_cluster(tmp_path / "cluster", 2, 1) as cluster:
-        args = [marks, "unpack" if way == "unpack" else "extend"]
-        with cluster.runner.start(work, args=args) as script:
+        with cluster.runner.start(work, args=[marks, function]) as script:
             script.wait_for((marks / "begun").exists, "the task")
             for folder in (tmp_path / "cluster").glob("data/*/work"):
                 if way == "everything":

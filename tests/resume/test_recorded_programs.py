@@ -4,6 +4,7 @@ Each script stops at its end on the first run. Programs say on standard error th
 """
 
 import os
+import pickle
 import pty
 import re
 import shutil
@@ -13,7 +14,9 @@ import textwrap
 import pytest
 
 from tests.support.commands import Command
+from tests.support.releases import REDO, TAKE
 from tests.support.scripts import ORACLE, SCRIPT, assert_same, write_files
+from tests.support.stores import stores_of
 
 START = """
 import os, socket, subprocess, sys, time
@@ -94,6 +97,15 @@ def test_every_way_to_wait_for_a_program_is_replayed(study):
         {"in": "data\n", "table": "0\n", "old": ""},
     )
     assert study.stop_again() == []
+    assert study.finish() == []
+
+
+@pytest.mark.parametrize(("choice", "ran"), [(TAKE, []), (REDO, ["model"])])
+def test_the_last_releases_recording_is_replayed_only_if_taken(study, choice, ran):
+    study.stop('run("model", "echo made > out")')
+    (file,) = (each for store in stores_of(study.folder) for each in store.glob("calls/*"))
+    file.write_bytes(pickle.dumps((1, pickle.loads(file.read_bytes())[1])))
+    assert study.stop_again(env=choice) == ran
     assert study.finish() == []
 
 

@@ -10,7 +10,7 @@
 
 #include <pthread.h>
 
-enum { SPLIT = 's', ORIGINAL = 'O' }; /* Events. */
+enum { SPLIT = 's', ORIGINAL = 'O', RENAMED = 'I' }; /* Events. */
 
 __attribute__((constructor)) static void count_processes(void) {
     note_holder();
@@ -64,6 +64,24 @@ void switch_to_copy(const Place *file, const char *copy, bool is_update) {
     errno = error;
 }
 
+/* One of the script's files is now at this real path. See `Write.moved_from`. */
+void note_renamed(const Place *file, const char *path) {
+    struct stat status;
+    bool may_have_links = file->side == DISK ? file->status.st_nlink > 1
+                                             : (file->flags & (GIVEN | DECLARED)) == GIVEN &&
+                                                   !has_event(UNLINKED, file->name);
+    if (S_ISREG(file->status.st_mode) && may_have_links && status_of(path, &status)) {
+        keep_status(RENAMED, &status, &file->status);
+        add_state(HAS_ORIGINALS);
+    }
+}
+
+/* Something leaves the view, where its inodes may be freed unseen. */
+void doubt_copies(void) {
+    if (has_state(HAS_ORIGINALS))
+        note_quietly(RENAMED, "/");
+}
+
 /* After a file has been opened. Another process may have copied it meanwhile. */
 void check_opened(const Place *place) {
     if (place->side == DISK && S_ISREG(place->status.st_mode) && flags_of(place->name) & WRITTEN)
@@ -73,8 +91,12 @@ void check_opened(const Place *place) {
 /* Before a private file loses a name. Another may get its inode. */
 void forget_copy(const struct stat *status) {
     struct stat original;
-    if (status->st_nlink == 1 && has_state(HAS_ORIGINALS) && find_status(ORIGINAL, status, &original))
+    if (status->st_nlink != 1 || !has_state(HAS_ORIGINALS))
+        return;
+    if (find_status(ORIGINAL, status, &original))
         keep_status(ORIGINAL, status, status);
+    if (find_status(RENAMED, status, &original))
+        keep_status(RENAMED, status, &(struct stat){0});
 }
 
 void show_old_inode(struct stat *status) {

@@ -14,6 +14,7 @@
 #include <stdio_ext.h>
 #include <sys/resource.h>
 #include <sys/statfs.h>
+#include <time.h>
 
 enum { FULL_BYTES = 64 * 1024 }; /* `faults.py` has the same number. */
 
@@ -244,22 +245,85 @@ ssize_t aio_return(struct aiocb *request) {
 }
 ALIAS(aio_return64, aio_return);
 
+static char *canary_path(char *path) {
+    sprintf(path, "%s-canary", view_root());
+    return path;
+}
+
 /* A cleaner of old files may take a task's for such. See `tessel.worker.files.canary`. */
 static void match_canary(const struct stat *file) {
     char canary[ROOT_MAX + 16];
     struct stat status;
     int error = errno;
-    sprintf(canary, "%s-canary", view_root());
-    if (status_of(canary, &status) && file->st_mtime < status.st_mtime)
+    if (status_of(canary_path(canary), &status) && file->st_mtime < status.st_mtime)
         KERNEL(utimensat, AT_FDCWD, canary, ((struct timespec[]){file->st_mtim, file->st_mtim}), 0);
     errno = error;
+}
+
+enum { AGED = 'A', AGED_LEFT = 'B' }; /* Events. `canary.py` has the same letters and age. */
+enum { OLD_SECONDS = 600 };
+
+static bool is_old(const struct stat *file) {
+    struct timespec now;
+    KERNEL(clock_gettime, CLOCK_REALTIME, &now);
+    return file->st_mtime < now.tv_sec - OLD_SECONDS;
+}
+
+static void note_if_old(const char *name, const struct stat *status) {
+    if (S_ISREG(status->st_mode) && is_old(status) && has_spare_room())
+        note_quietly(AGED, name);
+}
+
+static void note_leaving(const char *name, const struct stat *status) {
+    note_quietly(AGED_LEFT, has_spare_room() ? name : "/");
+}
+
+typedef struct {
+    const char *path;
+    void (*note)(const char *name, const struct stat *status);
+} Noting;
+
+static void note_tree(Noting top);
+
+static int note_child(const struct dirent64 *entry, void *context) {
+    const Noting *folder = context;
+    char path[strlen(folder->path) + strlen(entry->d_name) + 2];
+    if (!is_dots(entry->d_name) && sprintf(path, "%s/%s", folder->path, entry->d_name) > 0)
+        note_tree((Noting){path, folder->note});
+    return 0;
+}
+
+static void note_tree(Noting top) {
+    struct stat status;
+    size_t length = strlen(view_root());
+    if (strncmp(top.path, view_root(), length) || top.path[length] != '/' ||
+        !status_of(top.path, &status))
+        return;
+    top.note(top.path + length, &status);
+    if (S_ISDIR(status.st_mode))
+        each_entry(top.path, note_child, &top);
+}
+
+void follow_old_files(const char *path, bool have_come) {
+    char canary[ROOT_MAX + 16];
+    struct stat status;
+    if (status_of(canary_path(canary), &status) && is_old(&status))
+        note_tree((Noting){path, have_come ? note_if_old : note_leaving});
+}
+
+void excuse_old_file(const char *name) {
+    if (has_event(AGED, name))
+        note_quietly(AGED_LEFT, name);
 }
 
 int age_canary(const char *path, int result) {
     struct stat status;
     if (result == 0 && path && is_viewing() && !strncmp(path, view_root(), strlen(view_root())) &&
-        status_of(path, &status))
+        status_of(path, &status)) {
         match_canary(&status);
+        if (S_ISREG(status.st_mode))
+            note_tree((Noting){path, note_if_old});
+    }
     return result;
 }
 

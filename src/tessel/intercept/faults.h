@@ -12,6 +12,8 @@ void finish_stream_before_reopening(FILE *stream);
 void flush_streams(void);
 void check_streams_before_exec(void);
 void check_disk(void);
+void follow_old_files(const char *path, bool have_come); /* Or they are about to leave. */
+void excuse_old_file(const char *name);
 int age_canary(const char *path, int result); /* These two return `result`. */
 int age_canary_by_descriptor(int descriptor, int result);
 

@@ -1,11 +1,10 @@
-/* Listing folders. One that is undeclared, or is both on the disk and in the private tree, is read
- * whole as it is opened, and served from memory. */
+/* Listing folders. One whose names are to be noted, merged or arranged is read whole as it is
+ * opened, and served from memory. */
 #include "view.h"
 
 #include "libraries.h"
 #include "observer.h"
 
-#include <fts.h>
 #include <ftw.h>
 #include <glob.h>
 #include <pthread.h>
@@ -83,26 +82,28 @@ static int sort_private_names(Listing *listing, const Place *folder) {
     for (size_t at = 0; at < listing->size; at += entries[count++]->d_reclen)
         entries[count] = (struct dirent *)(copy + at);
     size_t first = count;
-    char *end = listing->entries + listing->size;
-    while (first && !is_on_disk(folder, entries[first - 1]->d_name))
-        end -= entries[--first]->d_reclen;
+    while (sorts_names() && first && !is_on_disk(folder, entries[first - 1]->d_name))
+        first--;
     qsort(entries + first, count - first, sizeof *entries, by_name);
-    for (; first < count; first++)
-        end = mempcpy(end, entries[first], entries[first]->d_reclen);
+    int result = folder->flags & DECLARED ? arrange_as_script(folder, entries, count) : 0;
+    char *end = listing->entries;
+    for (size_t at = 0; at < count; at++)
+        end = mempcpy(end, entries[at], entries[at]->d_reclen);
     free(entries);
-    return 0;
+    return result;
 }
 
 static DIR *merge(DIR *stream, const Place *folder) {
     struct stat own;
     int error = errno;
-    bool may_rearrange = stream && folder->name && (folder->side != PRIVATE || sorts_names());
+    bool may_rearrange = stream && folder->name &&
+                         (folder->side != PRIVATE || sorts_names() || folder->flags & DECLARED);
     bool has_private = may_rearrange && status_of(folder->private, &own);
     if (has_private || (stream && is_listed(folder))) {
         Listing *listing = calloc(1, sizeof *listing);
         if (!listing || each_name(folder, add_entry, listing) < 0)
             return NULL;
-        if (has_private && sorts_names() && sort_private_names(listing, folder) < 0)
+        if (has_private && sort_private_names(listing, folder) < 0)
             return NULL;
         listing->stream = stream;
         take_lock();
@@ -315,20 +316,3 @@ int ftw(const char *path, __ftw_func_t visit, int descriptors) {
 }
 ALIAS(nftw64, nftw);
 ALIAS(ftw64, ftw);
-
-/* This one is given the real paths to start from, so it shows those of declared folders. */
-FTS *fts_open(char *const *paths, int flags, int (*order)(const FTSENT **, const FTSENT **)) {
-    int count = 0;
-    while (paths[count])
-        count++;
-    char *real[count + 1];
-    for (int at = 0; at < count; at++) {
-        Place place;
-        bool is_private =
-            look(&place, AT_FDCWD, paths[at], FOLLOW, LISTED) == 0 && place.side == PRIVATE;
-        real[at] = strdupa(is_private ? place.path : paths[at]);
-    }
-    real[count] = NULL;
-    return NEXT(fts_open)(real, flags, order);
-}
-ALIAS(fts64_open, fts_open);

@@ -269,6 +269,8 @@ static int hide(Place *place) {
         add_state(HAS_REMOVED);
     if (place->side != OUTSIDE && !S_ISREG(place->status.st_mode))
         note_quietly(TAKEN_AWAY, place->name);
+    if (place->side != OUTSIDE)
+        excuse_old_file(place->name);
     replace_old_file(place);
     return take_over(place, REMOVED);
 }
@@ -328,6 +330,8 @@ static int carry(const char *from, const char *to) {
     note(&place, is_folder(&place) ? LISTED : READ);
     if (is_own) {
         int result = KERNEL(renameat2, AT_FDCWD, place.path, AT_FDCWD, to, 0);
+        if (result == 0)
+            note_renamed(&place, to);
         if (result == 0 || errno != EXDEV || !status_of(place.path, &place.status))
             return result;
     }
@@ -336,6 +340,7 @@ static int carry(const char *from, const char *to) {
         if (copy_item(place.path, to, &place.status) < 0)
             return -1;
         switch_to_copy(&place, to, false);
+        note_renamed(&place, to);
         return place.side == DISK ? 0 : KERNEL(unlinkat, AT_FDCWD, place.path, 0);
     }
     KERNEL(unlinkat, AT_FDCWD, to, AT_REMOVEDIR);
@@ -406,9 +411,14 @@ int renameat2(int from_at, const char *from_path, int to_at, const char *to_path
     want_old_file(&from);
     replace_old_file(&to);
     unsigned hiding = !is_folder(&from) ? 0 : to.status.st_mode ? REMOVED : ABSENT;
+    if (from.side != OUTSIDE && is_folder(&from))
+        follow_old_files(from.private, false);
     if (take_over(&to, hiding) < 0 || carry(from.name, to.path) < 0)
         return -1;
     forget_copy(&to.status);
+    if (to.side == OUTSIDE)
+        doubt_copies();
+    follow_old_files(to.path, true);
     stay_inside(&from, &to);
     return hide(&from);
 }

@@ -5,6 +5,7 @@
   What runs line by line as well stays: the `cleanups` around that call, and all that follows the
   exception or the script's last line. For files that are open, see `held`.
 - Under `--keep` nothing goes back on a resume, so a change waits for the files of earlier tasks.
+  So does one whose original may not be read, and every change after an original could not be kept.
 """
 
 import io
@@ -14,6 +15,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from os import access  # By name, because the one in `os` gets wrapped.
 
 from tessel.client.link import Link
 from tessel.intercept.observer import next_step
@@ -78,6 +80,8 @@ class Ahead:
         self._disk.before_change()
         if os.path.isfile(path):
             self._disk.siblings.before_update(path)
+            if loader.has_script and (self._run.has_given_up or not access(path, os.R_OK)):
+                self._before_loss(path)
         self._wait_if_keeping()
         self._note_if_ahead()
         if path:
@@ -206,8 +210,14 @@ class Ahead:
                 self._tidyings.append(self._tidying)
             self._tidying.paths.add(path)
 
+    def _before_loss(self, path: str) -> None:
+        if self._is_behind():
+            self._catch_up()
+        if self._failed and not (self._raised or self._ended):
+            raise RuntimeError(f"an earlier task has failed, and {path} could not be put back")
+
     def _wait_if_keeping(self) -> None:
-        if self._run.keeps and self._is_behind():
+        if (self._run.keeps or self._run.has_given_up) and self._is_behind():
             self._catch_up()
 
     def _note_if_ahead(self) -> None:

@@ -81,6 +81,8 @@ def _times(path: str, signature: tree.Signature) -> DiskTimes:
     changed = {item[0]: true_times.changed(device, item[5], item[4]) for item in files}
     changed |= {name: true_times.of(s, is_change=True) for name, s in folders.items() if s}
     lags = {name: when - times[name] for name, when in changed.items() if when != times[name]}
+    listed = (f"{folder}/{name}" for folder in folders for name in tree.names_in(path + folder))
+    times = {name: times[name] for name in listed if name in times} | times
     return DiskTimes(path, times, set(folders), lags)
 
 

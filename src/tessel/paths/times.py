@@ -25,7 +25,8 @@ class DiskTimes:
             names = self._by_name if part in self._folders else [part]
             inside = (name for name in names if f"{name}/".startswith(part + "/"))
             times = {name[len(part) :]: self._by_name[name] for name in inside}
-            files = [when for name, when in times.items() if part + name not in self._folders]
+            walked = sorted(times, key=lambda name: (name.count("/"), name.split("/")))
+            files = [times[name] for name in walked if part + name not in self._folders]
             new = dates.versions_at(self._path, set(files))
             old = [0 if when in new else when for when in files]
             digests = _digest(files) + (_digest(old) if is_compared else ALL_PASSING)

@@ -9,13 +9,14 @@ import errno
 import os
 import shutil
 from collections import Counter
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import chain
-from os import access, lstat, stat_result  # By name, because the ones in `os` get wrapped.
+from os import access, fstat, lstat, stat_result  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_IRWXU, S_ISDIR, S_ISGID, S_ISREG
 
+from tessel.intercept.observer import paused
 from tessel.paths import databases, rights
 from tessel.paths.merge import (
     are_same,
@@ -101,6 +102,10 @@ def _is_folder(status: stat_result | None) -> bool:
     return status is not None and S_ISDIR(status.st_mode)
 
 
+def _state(status: stat_result) -> tuple[int, int]:
+    return status.st_size, status.st_mtime_ns
+
+
 def _denied(path: str) -> PermissionError:
     return PermissionError(errno.EACCES, os.strerror(errno.EACCES), path)
 
@@ -147,15 +152,15 @@ class Update:
             if name and (folder := name.rpartition("/")[0]) in changed:
                 raise changed_meanwhile(path + name, f"a task removed {path}{folder}")
 
-    def apply(self) -> Base:
-        """Return the base for later versions."""
+    def apply(self, save: Callable[[str, str], None]) -> Base:
+        """Return the base for later versions. `save` takes a file, and the path that it had."""
+        self._save = save
         path, staged, ours, disk = self._path, self._staged, self._ours, self._disk
         # Each file is asked about again, since comparing large ones takes time.
         for name in self._changed:
-            if _is_file(disk.get(name)) and name not in self._databases:
-                then, now = disk[name], lstat(path + name)
-                if (then.st_size, then.st_mtime_ns) != (now.st_size, now.st_mtime_ns):
-                    raise changed_meanwhile(path + name)
+            is_plain = _is_file(disk.get(name)) and name not in self._databases
+            if is_plain and _state(disk[name]) != _state(lstat(path + name)):
+                raise changed_meanwhile(path + name)
         for name, status in ours.items():
             if _is_folder(status) and status.st_mode & S_IRWXU != S_IRWXU:
                 os.chmod(staged + name, S_IRWXU)
@@ -286,22 +291,47 @@ class Update:
             shutil.copyfile(source, target)
             self._restamp(name, modes)
         else:
-            if _is_file(now) and _is_file(ours) and name not in self._replaced:
+            if is_update := _is_file(now) and _is_file(ours) and name not in self._replaced:
                 rights.take_from_file(source, target, target, self._umask)
             else:
                 rights.take_from_folder(source, folder, self._umask)
-            replace(source, target)
+            with self._sparing(target, now, is_update=is_update):
+                replace(source, target)
+
+    @contextmanager
+    def _sparing(self, path: str, then: stat_result | None, *, is_update: bool) -> Iterator[None]:
+        """The block takes a file's name away. Until then, another program may write to it."""
+        if not then or not _is_file(then) or then.st_nlink > 1:
+            yield
+            return
+        with paused():
+            file = os.open(path, os.O_PATH | os.O_NOFOLLOW)
+        try:
+            if _state(fstat(file)) != _state(then):
+                raise changed_meanwhile(path)
+            yield
+            link = f"/proc/self/fd/{file}"
+            try:
+                is_changed = _state(fstat(file)) != _state(then) or (is_update and is_held(link))
+            except OSError:  # A network's file system may have forgotten it.
+                return
+            if is_changed:
+                self._save(link, path)
+                raise changed_meanwhile(path)
+        finally:
+            os.close(file)
 
     def _remove(self, names: list[str]) -> None:
         for name in filter(self._disk.__contains__, reversed(names)):
-            if _is_folder(self._disk.pop(name)):
+            if _is_folder(status := self._disk.pop(name)):
                 try:
                     os.rmdir(self._path + name)
                 except OSError as error:  # Something may have been put there just now.
                     if error.errno != errno.ENOTEMPTY:
                         raise
             else:
-                os.unlink(self._path + name)
+                with self._sparing(self._path + name, status, is_update=False):
+                    os.unlink(self._path + name)
 
     def _link_twins(self) -> None:
         firsts: dict[int, str] = {}

@@ -12,7 +12,7 @@ _SQUEEZED_FROM_BYTES = 256
 class Times(NamedTuple):
     """Those of one input."""
 
-    by_name: dict[str, int]
+    by_name: dict[str, int]  #: Each folder's names come as the script's disk lists them.
     #: Times from this run, each after the last version that was written before it.
     anchors: list[tuple[int, int]]
     is_on_disk: bool  #: Or else they hold only for the files that no task has written.

@@ -143,6 +143,7 @@ class Write(msgspec.Struct, array_like=True, gc=False):
     found_mode: int | None = None
     locks: list[Lock] = []  #: Of a given file: those that the script held at the call.
     expires: bool = False  #: Of what is given: see `flags_at_look` in `intercept/paths.c`.
+    moved_from: bytes = b""  #: The name that this very file had, if the task has taken that away.
 
     @property
     def sets_folder_mode(self) -> bool:

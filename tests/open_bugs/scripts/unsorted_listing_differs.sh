@@ -1,5 +1,6 @@
 #: Wrong answers
-#: In a task, an unsorted `os.listdir` or `glob` may give declared and new files in another order than in the script. They come by name, or in
+#: In a task, an unsorted `os.listdir` or `glob` may give files that were not on the script's disk at the call in another order than the script
+#: gets later. So it may for an undeclared folder that the node lacks. They come by name, or in
 #: the file system's order if the node keeps its data on that of the job's folder. Line by line, too, the order depends on the disk. Sort it.
 #: Shows: FAULT: the task listed
 # The job's folder is in memory, where a listing goes by the order of writing. Line by line there, the task lists as the script does.
@@ -10,9 +11,12 @@ import os, tessel
 @tessel.task
 def names(folder: tessel.ReadDir):
     return os.listdir(folder)
-os.mkdir("days")
-for name in "qazwsxedcrfv":
-    open(f"days/{name}", "w").close()
+@tessel.task
+def fill(folder: tessel.WriteDir):
+    os.mkdir(folder)
+    for name in "qazwsxedcrfv":
+        open(f"{folder}/{name}", "w").close()
+fill("days")
 print(names("days") == os.listdir("days"))
 P
 got=$(cd "$folder" && timeout 60 "$T" run job.py); status=$?

@@ -27,11 +27,11 @@ _recorder: Recorder | None = None
 _calls: "weakref.WeakKeyDictionary[Process, _Running]" = weakref.WeakKeyDictionary()
 
 
-def install(run: Run) -> None:
+def install(run: Run, *, takes_old: bool = False) -> None:
     """Record and replay this process's programs."""
     global _recorder
     with observer.paused():
-        _recorder = Recorder(run)
+        _recorder = Recorder(run, takes_old=takes_old)
     if not isinstance(os.system, _System):
         popen: Any = subprocess.Popen
         popen._execute_child = _starting(popen._execute_child)

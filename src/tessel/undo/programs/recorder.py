@@ -23,7 +23,8 @@ from tessel.undo.programs.streams import Ranged, Relay, Relayed, Stream, is_null
 from tessel.undo.records import FAILED, Log
 from tessel.undo.running import Run
 
-_FORMAT = 1
+_FORMAT = 2
+_OLD_FORMAT = 1  # Of 0.4.0, which did not note all that a program depends on.
 Inode = tuple[int, int]
 
 
@@ -64,7 +65,8 @@ class Call:
 
 
 class Recorder:
-    def __init__(self, run: Run) -> None:
+    def __init__(self, run: Run, *, takes_old: bool) -> None:
+        self._takes_old = takes_old
         self._run, self._folder = run, f"{run.folder}/calls"
         self._log = Log(f"{run.log_folder}/calls")
         self._names, self._numbers = Names(), itertools.count(1)
@@ -270,6 +272,10 @@ class Recorder:
             stamp, recording = pickle.loads(Path(self._folder, name).read_bytes())
         except Exception:  # There is none, or a power cut has torn it.
             return None
+        if stamp == _OLD_FORMAT and self._takes_old:
+            if not self._run.is_dry:
+                self._store(name, recording)  # The choice holds for later runs.
+            stamp = _FORMAT
         return recording if stamp == _FORMAT else None
 
     def _now(self) -> int:

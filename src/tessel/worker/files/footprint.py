@@ -18,19 +18,20 @@ from tessel.worker.files.table import (
     DATED,
     DECLARED,
     FOLDER,
+    HAS_ORIGINALS,
     HAS_OWNERS,
     MODE_SET,
     NO_FOLDER,
     NOTHING,
     REMOVED,
     RETAINED,
+    UNLINKED,
     WRITTEN,
     Entry,
 )
 from tessel.worker.files.table import Found as Found
 from tessel.worker.files.view import View
 
-UNLINKED = "u"  #: An event: the task has removed or replaced a file.
 _COARSEST_NS = 2 * 10**9  # Of the times that a copy can keep.
 _UNSEEN = Entry(0, None)
 _MET = {FOLDER: Shape.FOLDER, NOTHING: Shape.MISSING, NO_FOLDER: Shape.OTHER}
@@ -71,6 +72,7 @@ class Change(NamedTuple):
     is_dated: bool = False  #: Whether the task has set a folder's time.
     old: Found | None = None  #: The file that was there, if the task has changed that in place.
     mode: int | None = None  #: The permissions that the task has set for a folder.
+    moved_from: str = ""  #: See `uses.Write`.
 
 
 class Footprint(NamedTuple):
@@ -124,6 +126,13 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
             mode = S_IMODE(os.lstat(private).st_mode) if kind is Kind.FOLDER else modes[path]
             found = entries[path].found
             changes[at] = changes[at]._replace(mode=mode, found_mode=found.mode if found else 0)
+    if gone and view.table.state[0] & HAS_ORIGINALS:
+        originals = view.table.originals()
+        lost = ((p, e.found) for p, e in entries.items() if not removed.isdisjoint(with_parents(p)))
+        sources = {found.inode: path for path, found in lost if found}
+        for at, (path, kind, *_) in enumerate(changes):
+            if kind is Kind.FILE and (source := sources.get(originals.get(left[path].st_ino, 0))):
+                changes[at] = changes[at]._replace(moved_from=source)
     met = {
         path: _MET.get(kinds, Shape.UNSTEADY)
         for path, entry in entries.items()

@@ -20,7 +20,7 @@ from tessel.worker import rooting
 from tessel.worker.files import footprint, inodes, last_lines, logins, mentions, stand_ins, untraced
 from tessel.worker.files.collect import Collector, Notes
 from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
-from tessel.worker.files.footprint import UNLINKED, How, Kind
+from tessel.worker.files.footprint import How, Kind
 from tessel.worker.files.layout import FileFault, Layout
 from tessel.worker.files.new_folders import NewFolders
 from tessel.worker.files.open_files import OpenFiles
@@ -52,6 +52,7 @@ from tessel.worker.files.table import (
     SENT_SIGNAL,
     TAKEN_AWAY,
     TOOK_TURN,
+    UNLINKED,
     WRITTEN,
     Entry,
 )
@@ -185,7 +186,7 @@ class Sandbox:
                 self._logs = last_lines.of_newest(self.view.root, began)
             state = self._table.state[0]
             os.stat(self.view.root)
-            self.view.canary.check(self._removals)
+            self.view.canary.check()
             self._disk.check(failed=failed)
             if state & HAS_UNTRACED and (fault := untraced.find_fault(self._table, self.view.root)):
                 errors.raised.append(fault)  # It stands for whatever else the task has raised.
@@ -248,13 +249,6 @@ class Sandbox:
         self.saw_order |= any(kind == "incomplete" for kind, _ in notes)
         self._notes.clear()
         return marshal.dumps(notes, 2)
-
-    def _removals(self) -> set[str]:
-        """Return the private paths at and below which the call may have removed anything."""
-        if self._table.state[0] & HAS_UNTRACED:
-            return {self.view.root}
-        paths = *self._table.paths_with(UNLINKED), *self._table.paths_with(TAKEN_AWAY)
-        return {self.view.root + path for path in paths}
 
     def _lay_old_files(self, call: Call) -> None:
         if (layout := self._layout) and layout.occupied:

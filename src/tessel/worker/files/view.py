@@ -14,6 +14,7 @@ from tessel.values import origin
 from tessel.worker.files import exempt
 from tessel.worker.files.canary import Canary
 from tessel.worker.files.exempt import with_parents
+from tessel.worker.files.listing_orders import ListingOrders
 from tessel.worker.files.mirror import Mirror
 from tessel.worker.files.statuses import Statuses
 from tessel.worker.files.table import (
@@ -35,7 +36,8 @@ class View:
     def __init__(self, folder: str) -> None:
         self.mirror = Mirror(folder)
         self.root = self.mirror.root
-        self.canary, self.table = Canary(self.root), Table(self.root)
+        self.table = Table(self.root)
+        self.canary, self.orders = Canary(self.root, self.table), ListingOrders(self.root)
         self.statuses = Statuses(self.table)
         self.has_folders = False  #: Whether the mirror still has those of an earlier call.
         self.given: dict[str, tree.Signature] = {}  #: The files and links that `lay` has put.

@@ -1,0 +1,11 @@
+# A task's rename parted a file from its hard links
+
+- **Found by** a model-run tester (`rename_splits_hard_link`).
+- **Showed** as a later append that the file's other name lacked.
+- **Cause.** A task's rename of an undeclared file reached the script as a removal and a new file.
+- **Fix.** The view notes by inode which private file stands for which of the script's, and the write says so. The script keeps
+  such a file under a spare name, and then puts it in the copy's place.
+- **Cost.** Only for files with several names.
+- **Test.** `tests/files/cases/twins.txt`.
+- **Left.** A rename to a declared path, and a task that also moves something to an untracked folder, where the inode could be
+  freed unseen.

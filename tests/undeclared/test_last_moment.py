@@ -1,0 +1,37 @@
+"""Another program writes to a file after the check of a task's update of it."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from tests.support.scripts import SCRIPT, write_files
+
+SOURCE = """
+import os, sys, tessel
+from tessel.intercept.observer import paused
+from tessel.paths import disk, updates
+
+def after_a_stranger(*arguments, step={step}):
+    with paused():
+        file = os.open("table", os.O_WRONLY | os.O_APPEND)
+        os.write(file, b" theirs")
+        os.close(file)
+    step(*arguments)
+
+{step} = after_a_stranger
+tessel.task(os.system)({command!r})
+"""
+UPDATE = 'text=$(cat table); echo "$text ours" > table'
+
+
+@pytest.mark.parametrize(
+    ("step", "command"),
+    [("disk.build", UPDATE), ("updates.replace", UPDATE), ("disk.build", "mv table old")],
+)
+def test_its_bytes_are_not_lost(step, command, cluster, tmp_path):
+    write_files(tmp_path, {SCRIPT: SOURCE.format(step=step, command=command), "table": "first"})
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.status == 1 and "another program" in outcome.stderr, str(outcome)
+    (place,) = re.findall(r"is now in (\S+)", outcome.stderr) or [tmp_path / "table"]
+    assert Path(place).read_text() == "first theirs"
