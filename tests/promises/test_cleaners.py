@@ -60,7 +60,8 @@ def test_what_a_cleaner_takes_is_not_the_tasks_own_removal(tmp_path, function, w
     for days, name in enumerate(old, 1):
         os.utime(work / name, (days * 86400, days * 86400))
     with running_cluster(tmp_path / "cluster", 2, 1) as cluster:
-        with cluster.runner.start(work, args=[marks, function]) as script:
+        args = [marks, function]
+        with cluster.runner.start(work, args=args) as script:
             script.wait_for((marks / "begun").exists, "the task")
             for folder in (tmp_path / "cluster").glob("data/*/work"):
                 if way == "everything":

@@ -50,7 +50,6 @@ from tessel.worker.files.table import (
     REMOVED,
     REPLACED,
     SENT_SIGNAL,
-    TAKEN_AWAY,
     TOOK_TURN,
     UNLINKED,
     WRITTEN,
