@@ -113,3 +113,46 @@ def test_a_stopped_task_resumes_while_another_runs(cluster, run, tmp_path):
         (tmp_path / "go").touch()
         assert other.finish().status == 0
     assert (work / "state2").read_text() == "2:0 2:1 "
+
+
+@pytest.mark.parametrize(
+    "reading", ["os.environ[{}]", "next(filter(None, map(os.getenv, ['MEMBER', {}])))"]
+)
+def test_an_index_that_a_package_reads_makes_a_job(reading, run, tmp_path):
+    name = '"SLURM_ARRAY_TASK_ID"'
+    script = ROWS.replace(f"member = os.environ[{name}]", "from model.settings import member")
+    settings = f"import os\nmember = {reading.format(name)}"
+    files = {SCRIPT: script.format(table='"state1"'), "model/settings.py": settings}
+    write_files(tmp_path / "work", files)
+    run(1, "stop")
+    assert run(2) == (0, "1:0 2:0 2:1 ", "")
+
+
+HEADED = """
+    import os, sys, time, tessel
+
+    @tessel.task
+    def model(out: tessel.WriteFile, gate):
+        while not os.path.exists(gate):
+            time.sleep(0.05)
+        open(out, "w").close()
+
+    model(sys.argv[1], gate := tessel.untracked(os.path.abspath("../go")))
+    is_new = not os.path.exists("table") {more}
+    with open("table", "a") as table:
+        table.write("member " * is_new + sys.argv[1] + " ")
+    if not os.path.exists(gate):
+        os.kill(os.getpid(), 9)
+"""
+
+
+@pytest.mark.parametrize("more", ["", 'or not open("table").read()'])
+def test_killed_members_resume_in_any_order_unless_they_read_their_table(more, tmp_path):
+    write_files(work := tmp_path / "work", {SCRIPT: HEADED.format(more=more)})
+    assert [EMBEDDED.run(work, args=[member]).status for member in "ab"] == [-9, -9]
+    (tmp_path / "go").touch()
+    second = EMBEDDED.run(work, args=["b"])
+    assert (second.status, "ahead of its" in second.stderr) == (bool(more),) * 2, str(second)
+    if not more:
+        first = EMBEDDED.run(work, args=["a"])
+        assert (first.status, first.files["table"][1]) == (0, b"member a b "), str(first)

@@ -78,10 +78,17 @@ def test_a_kept_link_keeps_its_folder(stop, cluster, tmp_path):
     assert (work / "link/rows").read_text() == "xx"
 
 
-def test_a_table_in_a_folder_that_is_named_as_the_cache_is_undone(stop, cluster, tmp_path):
+@pytest.mark.parametrize(
+    "append",
+    [
+        'with open("../scratch/rows", "a") as rows: rows.write("x")',
+        'tessel.sync(tessel.task(os.system)("printf x >> ../scratch/rows"))',
+    ],
+)
+def test_a_table_in_a_folder_that_is_named_as_the_cache_is_undone(append, stop, cluster, tmp_path):
     write_files(tmp_path, {"scratch/rows": ""})
     env = {"XDG_CACHE_HOME": str(tmp_path / "scratch")}
-    work = stop('with open("../scratch/rows", "a") as rows: rows.write("x")', env=env)
+    work = stop(append, env=env)
     assert cluster.runner.run(work, env=env).status == 0
     assert (tmp_path / "scratch/rows").read_text() == "x"
 

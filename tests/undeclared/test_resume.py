@@ -294,3 +294,30 @@ def test_a_library_that_comes_earlier_on_the_path_runs_its_users_again(cluster, 
     subprocess.run(build.format("own"), shell=True, cwd=job.folder, check=True)
     outcome, _ = job.run()
     assert outcome.stdout == "own\n", str(outcome)
+
+
+UPDATERS = """
+    import os, sys, time, tessel
+
+    @tessel.task
+    def mark(path, year):
+        if year:
+            time.sleep(0.5)  # If all is well, the script waits for this call.
+        os.pwrite(file := os.open(path, os.O_RDWR | os.O_CREAT), b"x", year)
+        os.close(file)
+
+    path = "years"
+    tessel.sync(mark(path, 0))
+    assert not sys.stdin.read()
+    mark(path, 1)
+    print(open(path).read())
+"""
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_read_waits_though_the_files_first_writer_has_retired(is_resumed, cluster, tmp_path):
+    write_files(tmp_path, {SCRIPT: UPDATERS} | ({} if is_resumed else {"years": ".."}))
+    if is_resumed:
+        assert cluster.runner.run(tmp_path, stdin="stop").status == 1
+    outcome = cluster.runner.run(tmp_path)
+    assert (outcome.status, outcome.stdout) == (0, "xx\n"), str(outcome)

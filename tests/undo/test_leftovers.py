@@ -231,6 +231,16 @@ def test_listing_parts_with_random_names_is_no_missed_work(project):
     assert done.stdout == "1\n" and "looked for" not in done.stderr
 
 
+def test_a_listing_of_the_temporary_folder_is_no_missed_work(project, monkeypatch):
+    (folder := project.top / "tmp").mkdir()
+    monkeypatch.setenv("TMPDIR", str(folder))
+    script = "import tempfile; os.listdir('../tmp'); Path(tempfile.mkdtemp(), 'build').touch()\n"
+    project.write(script)
+    project.stop()
+    project.write(script.replace("mkdtemp()", "mkdtemp(dir='.')"))
+    project.run()
+
+
 def test_updates_that_an_edited_script_never_touches_return(project):
     script = """
         open("rows", "a").write("new"); Path("a").write_text("new")

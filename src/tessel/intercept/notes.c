@@ -157,7 +157,7 @@ static void note_found(const Site *site, How how) {
         !self->stx_mode || (how == LISTS ? S_ISDIR(self->stx_mode) : S_ISREG(self->stx_mode));
     /* An empty file may be new only since it was opened to add to. */
     bool is_own = self->stx_mode && is_new(self, LOG) && (how != READS || self->stx_size);
-    if (site->is_tracked && is_own && how == LISTS && head->notes_gone && !own_looks &&
+    if (site->is_tracked && is_own && how == LISTS && !own_looks &&
         is_first(OWN_LISTING, site->path, 0))
         add_record(LOG, OWN_LISTING, site->path, (Facts){0});
     if (!site->is_tracked || !is_plain || is_own || !is_first(LOOK, site->path, how))

@@ -185,6 +185,8 @@ static int launch(const char *path, char *const *arguments, Launch how) {
         return errno;
     if (is_viewing() && is_view_out_of_reach() && !may_leave_view(place.path))
         return EPERM;
+    if (is_viewing() && place.side == OUTSIDE && *place.path == '/')
+        note_quietly(RAN_INSTALLED, place.path);
     inspect(place.path, &program);
     if (program.kind != SCRIPT)
         return is_viewing() ? execute_in_view(&place, &program, arguments, &how)

@@ -8,7 +8,7 @@ from os import stat_result
 
 from tessel.undo import applying, asides, files, neighbours, outside, plans, rows, seals, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
-from tessel.undo.jobs import EXEMPT, LoggedRun
+from tessel.undo.jobs import ENSURED, EXEMPT, LoggedRun
 from tessel.undo.metadata import Metadata
 from tessel.undo.plans import Plan, Restyle
 from tessel.undo.records import CHANGES, Kind, Look, Record, changed_paths
@@ -51,7 +51,7 @@ def plan_undo(
         added = changed - seal.paths.keys() - set(seal.edited) - changed_paths(records)
         added -= {node.now for node in model.nodes}  # The rest lie in folders that are to go.
         # With `--keep`, the user has since chosen to go on with all of those.
-        staying = added if run.entry.kept_for else _supplied(records, seal, added)
+        staying = added if run.entry.kept_for else _may_stay(run, records, seal, added)
         staying = staying | (changed | removed).intersection(others)
         if staying := staying | _refreshed_indexes(records, changed):
             choice = replace(choice, kept_paths=[*choice.kept_paths, *staying])
@@ -115,11 +115,11 @@ def _keep_new_modes(plan: Plan, model: Rewound, seal: Seal) -> None:
     plan.restyles = list(styles.values())
 
 
-def _supplied(records: list[Record], seal: Seal, added: set[str]) -> set[str]:
-    """Return the files in a run's new folders that it was waiting for, and that may so stay.
+def _may_stay(run: LoggedRun, records: list[Record], seal: Seal, added: set[str]) -> set[str]:
+    """Return the files in a run's new folders that it was waiting for, or would not have noticed.
 
-    It has missed them, or has left their folder empty. That folder then stays too, so the run must
-    have done nothing because it was missing, but to make it.
+    It has missed them, has left their folder empty, or only made sure of that. The folder then
+    stays too, so the run must have done nothing because it was missing, but to make it.
     """
     if seal.is_by_times:
         return set()  # They may be the run's own, edited.
@@ -131,12 +131,22 @@ def _supplied(records: list[Record], seal: Seal, added: set[str]) -> set[str]:
     paths = ((at, records[at].path) for at in changes)
     last = max((at for at, p in paths if p in filled or not files.is_folder(p)), default=-1)
     wanted, empty = missed.keys() - seal.paths.keys(), seal.paths.keys() - filled
+    kinds = Kind.LOOK, Kind.OWN_LISTING, Kind.DECLARED, Kind.MOVED, Kind.GONE, Kind.FOLDER
+    used = {path for each in records if each.kind in kinds for path in (each.path, each.other)}
+    ensured = set(map(run.relocate, run.noted(ENSURED))) - used
+    listed = {each.path for each in records if (each.kind, each.a) == (Kind.LOOK, Look.LISTED)}
+    ensured = {folder for folder in ensured if os.path.dirname(folder) not in listed}
+
+    def is_unnoticed(path: str) -> bool:
+        above = seal.paths.keys() & files.upwards(path)
+        return os.path.dirname(path) in above and above <= ensured
+
     return {
         path
         for path in added
         if (status := files.status_of(path)) and status.st_ctime_ns >= seal.ended_ns
         if status.st_size or status.st_ctime_ns > seal.ended_ns
-        if files.is_within(path, wanted) or os.path.dirname(path) in empty
+        if files.is_within(path, wanted) or os.path.dirname(path) in empty or is_unnoticed(path)
         if all(missed.get(each, last) >= last for each in files.upwards(path) if each in seal.paths)
     }
 

@@ -37,6 +37,8 @@ class Footprint:
         self.touched = changed_paths(records)
         for record in records:
             self._add(record)
+        for run in later:
+            self._listed -= stores.temporary_folders(run.index.directory)
         self.touched |= self.removed
         self._vacated |= self.removed
 

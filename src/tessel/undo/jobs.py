@@ -18,6 +18,7 @@ from tessel.undo.records import Kind, Log, Record
 
 FORMAT = 1
 EXEMPT = "exempt"  #: A run's list of the paths that it does not track.
+ENSURED = "ensured"  #: Of the folders that it made, and would have been as content to find.
 WENT_BACK = (
     "went-back"  #: Of the marks that it went back to, by removals that are not the script's.
 )

@@ -9,7 +9,6 @@ import os
 import re
 import shutil
 import stat
-import tempfile
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 from functools import cached_property
@@ -44,8 +43,7 @@ def standing_after(run: LoggedRun) -> list[LoggedRun]:
 
 def is_work(item: str, path: str, directory: str) -> bool:
     """Whether a leftover is neither Tessel's own nor a temporary file."""
-    tops = {os.path.realpath(tempfile.gettempdir()), "/dev/shm"}
-    tops = {top for top in tops if not files.is_within(directory, {top})}
+    tops = stores.temporary_folders(directory)
     return not (files.is_within(path, tops) or _DRAFT.search(path) or asides.is_placeholder(item))
 
 

@@ -17,7 +17,8 @@ def has_edited_input(run: LoggedRun, seal: Seal) -> bool:
     """Whether a stranger has changed something that a run saw. Ask before that run is undone."""
     records = run.records()
     touched = changed_paths(records) | {run.entry.script}  # That is known by its content.
-    for look in _looks(records):
+    temporary = stores.temporary_folders(run.index.directory)
+    for look in (each for each in _looks(records) if each.path not in temporary):
         status = files.status_of(os.path.realpath(look.path))
         if look.a == Look.LISTED and status:
             if status.st_mtime_ns > seal.ended_ns and _has_other_names(look.path, seal):

@@ -13,7 +13,7 @@ from tessel.undo import files, leftovers, looks, stores, survivors
 from tessel.undo.choices import AS_THEY_ARE, Notify, Refused, named
 from tessel.undo.jobs import Index, Job, LoggedRun
 from tessel.undo.plans import Plan
-from tessel.undo.records import CHANGES, DESTRUCTIVE, IS_AHEAD, Kind, changed_paths
+from tessel.undo.records import CHANGES, DESTRUCTIVE, IS_AHEAD, Kind, Look, Record, changed_paths
 
 
 def check(run: LoggedRun, plan: Plan) -> None:
@@ -64,7 +64,10 @@ def _writers() -> dict[tuple[int, int], set[int]]:
 
 def tables_of_others(run: LoggedRun) -> set[str]:
     """Return the files from which other unfinished jobs have yet to take their rows."""
-    records = (each for other in _standing_runs(run) for each in other.records())
+    return _tables_in(each for other in _standing_runs(run) for each in other.records())
+
+
+def _tables_in(records: Iterable[Record]) -> set[str]:
     return {each.path for each in records if each.kind == Kind.ROWS}
 
 
@@ -84,7 +87,10 @@ def updated_by(job: Job, is_wanted: Callable[[str], bool]) -> dict[str, str]:
 def doubt_of(run: LoggedRun) -> str:
     """Say so if a run has built on files that another job left as no line-by-line run could."""
     for other in filter(_has_stopped_ahead, beside(run.index.directory, run.index.folder)):
-        seen = {each.path for each in run.records() if each.kind in (Kind.LOOK, Kind.PRESENT)}
+        records = run.records()
+        seen = {each.path for each in records if each.kind in (Kind.LOOK, Kind.PRESENT)}
+        read = {each.path for each in records if (each.kind, each.a) == (Kind.LOOK, Look.READ)}
+        seen -= (_tables_in(records) & _tables_in(other.records())) - read  # As for its header.
         is_same_script = other.entry.script == run.entry.script
         uneven = looks.early_markers(other) | (_updates_of(other) if is_same_script else set())
         if used := seen & uneven:

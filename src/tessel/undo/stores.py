@@ -86,6 +86,12 @@ def is_shared(folder: str) -> bool:
     return bool(lstat(folder).st_mode & stat.S_ISVTX)
 
 
+def temporary_folders(directory: str) -> set[str]:
+    """Return those in which a job in this directory keeps no work."""
+    tops = {os.path.realpath(tempfile.gettempdir()), "/dev/shm"}
+    return {top for top in tops if not files.is_within(directory, {top})}
+
+
 def is_common(folder: str) -> bool:
     """Whether unrelated programs come and go there."""
     return is_shared(folder) or folder == os.path.realpath(tempfile.gettempdir())

@@ -114,6 +114,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     denied: int | None = None  #: What the node's disk did not let the task do, as for `os.access`.
     is_split: bool = False  #: See `intercept/copies.c`.
     guarded: list[bytes] = []  #: If this only says that it may be a lock: untracked files updated.
+    builds: dict[bytes, str] = {}  #: If this only says which installed programs the task ran.
 
     @property
     def is_listing(self) -> bool:

@@ -1,5 +1,5 @@
 #: Wrong answers
-#: A batch array's index is read in a package in a subfolder, or by a name that is not written out at the look-up. Its
+#: A batch array's index is read by a program, by an installed package, by a module that no `import` line names, or by a computed name. Its
 #: tasks are then one job. Those that overlap are refused, and a later one removes a stopped one's rows from a shared
 #: table, with a notice of where they are saved. Pass the index as an argument.
 #: Shows: FAULT: the table has header 1 *\n
@@ -10,7 +10,7 @@ if [ "$2" = control ]; then module=settings; else module=model.settings; fi
 printf 'import os\nMEMBER = int(os.environ["SLURM_ARRAY_TASK_ID"])\n' > "${module/.//}.py"
 cat > member.py <<P
 import os, tessel
-from $module import MEMBER
+MEMBER = __import__("importlib").import_module("$module").MEMBER
 @tessel.task
 def simulate(member):
     return member * 1

@@ -303,7 +303,8 @@ class Looks:
             return False  # Calls declare it.
         if is_named or self._would_be_lost(how, path, status):
             return True
-        if not is_new or self._written.ticket_of(path) > 0:
+        # Skipped tasks retire at once, so there the maker's end says nothing of the script's waits.
+        if not is_new or (self._written.is_as_made(path) and not self._disk.run.is_resumed):
             return False
         return hints.start(path) or (hints.has_writers and is_own)
 

@@ -89,10 +89,10 @@ def _array_index(options: RunOptions) -> str:
         return ""
     if not (indices := [name for name in job_names.ARRAY_INDICES if name in os.environ]):
         return ""
-    from tessel.script.start.software import variables_read
+    from tessel.script.start.software import may_use_variable
 
     ignored = os.environ.get("TESSEL_IGNORE_ENV", "").replace(",", " ").split()
-    for name in filter(variables_read(options.script, but_printed=True).__contains__, indices):
+    for name in filter(partial(may_use_variable, options.script), indices):
         index = os.environ[name]
         if index.isdecimal() and not any(fnmatchcase(name, each) for each in ignored):
             return job_names.with_index(name, index)

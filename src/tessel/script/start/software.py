@@ -12,11 +12,12 @@ from pathlib import Path
 import xxhash
 
 from tessel.intercept import observer
-from tessel.values.modules import library_folders
+from tessel.values.modules import is_user_file, library_folders
 from tessel.values.setup import installed
 
 _WITHOUT_EFFECT = re.compile(r"tessel|python[\d.]*|pip[\d.]*|setuptools|wheel|uv")
 _VARIABLE = re.compile(r"""(?:environ\[|environ\.get\(|getenv\()\s*["'](\w+)""")
+_IMPORT = re.compile(r"(?m)^\s*(?:from|import) ([\w.]+(?:(?: as \w+)?, *[\w.]+)*)")
 _NAMING = re.compile(r"(?m)^( *(\w+) *= *(?:int\()?os\.(?:environ(?:\.get)?|getenv)[(\[][^(;\n]*)$")
 _PLAIN_PRINT = re.compile(r"(?m)^ *print\([^(;\n]*$")  # It calls nothing else.
 _PRINTING = re.compile(r"^\s*(print|log\w*\.\w+)\(.*", re.MULTILINE)
@@ -58,15 +59,30 @@ def texts_used(script: Path) -> list[str]:
     return found
 
 
-def variables_read(script: Path, *, but_printed: bool = False) -> set[str]:
+def variables_read(script: Path) -> set[str]:
     """Return those that these texts read by name."""
-    texts = (_without_printed(text, script) if but_printed else text for text in texts_used(script))
-    return {name for text in texts for name in _VARIABLE.findall(text)}
+    return {name for text in texts_used(script) for name in _VARIABLE.findall(text)}
 
 
-def _without_printed(text: str, script: Path) -> str:
+def may_use_variable(script: Path, name: str) -> bool:
+    """Whether the user's code has that name as a string, and not only to print the variable."""
+    texts, seen = list(texts_used(script)), {script}
+    folders = script.parent, *map(Path, filter(None, os.environ.get("PYTHONPATH", "").split(":")))
+    with observer.paused():
+        for text in texts:  # It grows by the modules and packages that these import.
+            for word in set(re.findall(r"\w+", " ".join(_IMPORT.findall(text)))) - {"tessel"}:
+                for top in {folder / word for folder in folders} - seen:
+                    for file in filter(is_user_file, map(str, [f"{top}.py", *top.rglob("*.py")])):
+                        with suppress(OSError):
+                            if (found := Path(file).read_text(errors="replace")) not in texts:
+                                texts.append(found)
+                    seen.add(top)
+    rest = _PLAIN_PRINT.sub("", "\n".join({*texts, *_texts(script).values()}))
+    return any(re.search(rf"""["']{name}["']""", _without_printed(each, rest)) for each in texts)
+
+
+def _without_printed(text: str, rest: str) -> str:
     """Leave out the lines that print, and those that name a variable only for such lines."""
-    rest = _PLAIN_PRINT.sub("", "\n".join(_texts(script).values()))
     for line, name in _NAMING.findall(text):
         if len(re.findall(rf"\b{name}\b", rest)) == 1:
             text = text.replace(line, "")

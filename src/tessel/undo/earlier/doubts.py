@@ -1,9 +1,10 @@
 """Changes that an earlier release made and did not note. No run may repeat one in silence."""
 
+import os
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tessel.undo import files
+from tessel.undo import files, looks, stores
 from tessel.undo.jobs import LoggedRun
 from tessel.undo.records import Kind, Look, changed_paths
 
@@ -27,6 +28,28 @@ class Doubts(NamedTuple):
     def save(self, job_folder: str) -> None:
         if any(self):
             files.store(f"{job_folder}/{_FILE}", self)
+
+
+def markers(run: LoggedRun) -> set[str]:
+    """Return the files in doubt that a run has found and left alone, after an undo."""
+    doubts = Doubts(*files.load(f"{run.index.folder}/{_FILE}") or ())
+    if not (doubts.noted and any(each.entry.number == 0 for each in looks.undone_before(run))):
+        return set()
+    records, found = run.records(), set[str]()
+    for each in records:
+        if (each.kind, each.a) == (Kind.LOOK, Look.LISTED):
+            found.update(f"{each.path}/{name}" for name in files.names_in(each.path))
+        elif each.kind in (Kind.LOOK, Kind.PRESENT):
+            found.add(each.path)
+    known = {*changed_paths(records), *doubts.noted, *doubts.kept, run.entry.script}
+    near = {run.index.directory, *map(os.path.dirname, doubts.noted)}
+    return {
+        path
+        for path in filter(files.is_file, found)
+        if files.is_within(path, near) and not files.is_within(path, known)
+        if not stores.is_inside(path)
+        if doubts.since_ns <= os.lstat(path).st_mtime_ns <= doubts.until_ns
+    }
 
 
 def repeated(run: LoggedRun) -> set[str]:

@@ -350,6 +350,7 @@ class Sandbox:
             self.undeclared.add_reads(reads)
         self.undeclared.add_reads([Read(names[0], UNSTEADY, twins=names) for names in twins])
         self.undeclared.add_reads(logins.reads(self._table) if state & NOTED else [])
+        self.undeclared.note_programs()
         return faults + self.undeclared.take_faults()
 
     def _note_times(self, call: Call, entries: dict[str, Entry]) -> None:
