@@ -24,7 +24,7 @@ def test_a_worker_starts_on_a_disk_that_has_just_filled(tmp_path):
     pool = Mock(_folder=tmp_path, _numbers=iter([0]), _pipes=[None])
     pool._order.side_effect = InterruptedError  # The node has done its part by then.
     with pytest.raises(InterruptedError):
-        WorkerPool._fork(pool, None)
+        WorkerPool._fork(pool, None, None)
     for socket in pool._order.call_args.args[1:]:
         socket.close()
     subprocess.run([sys.executable, "-c", START_ON_A_FULL_DISK, tmp_path / "0"], check=True)

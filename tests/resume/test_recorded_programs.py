@@ -104,7 +104,7 @@ def test_every_way_to_wait_for_a_program_is_replayed(study):
 def test_the_last_releases_recording_is_replayed_only_if_taken(study, choice, ran):
     study.stop('run("model", "echo made > out")')
     (store,) = stores_of(study.folder)
-    (file,) = (each for each in store.glob("calls/*") if each.is_file())
+    (file,) = store.glob("calls/*.1")
     file.write_bytes(pickle.dumps((1, pickle.loads(file.read_bytes())[1])))
     assert study.stop_again(env=choice) == ran
     assert study.finish() == []

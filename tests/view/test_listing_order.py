@@ -8,7 +8,7 @@ from tests.support.cases import with_imports
 from tests.support.scripts import SCRIPT, write_files
 
 
-def test_private_files_come_by_name_and_the_disks_keep_their_order(cluster):
+def test_new_files_come_by_name_and_the_disks_keep_their_order(cluster):
     source = """
         @task
         def declared(folder: ReadDir):
@@ -22,10 +22,13 @@ def test_private_files_come_by_name_and_the_disks_keep_their_order(cluster):
         os.mkdir("days")
         for name in "qazwsxedcrfv":
             Path("days", name).touch()
+        print("".join(os.listdir("days")))
         declared("days")
         undeclared("".join(os.listdir("days")))
     """
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         write_files(Path(folder), {SCRIPT: with_imports(textwrap.dedent(source))})
         run = cluster.runner.run(Path(folder))
-    assert run.stdout == "acdefqrsvwxz acdefqrsvwxz\n1345679\n", str(run)
+    order = run.stdout.partition("\n")[0]
+    assert "".join(sorted(order)) == "acdefqrsvwxz" != order, str(run)
+    assert run.stdout == f"{order}\n{order} {order}\n1345679\n", str(run)
