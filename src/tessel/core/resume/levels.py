@@ -19,8 +19,8 @@ MENDED = {
     3: "libraries' caches, cached properties, objects and NaNs that arguments share, and variables"
     " that programs read",
     4: "tasks that a signal stopped early, state that only some calls read in a model or a cache,"
-    " old items of Write arrays, views of records, cached work arrays, and what tasks find in"
-    " files",
+    " old items of Write arrays, views of records, cached work arrays and draws, what tasks find"
+    " in files, updates of an Accumulate, the order of sets, and libraries' objects",
 }
 
 
