@@ -17,3 +17,5 @@ address, runs those calls again.
 
 **Test.** `tests/values/test_sets.py`, and two cases in `tests/values/cases/objects.txt`. `test_hash_seed_does_not_matter`
 asserted the old rule, and now expects exactly the call with a set to run again.
+
+**Since then,** a call that only reads a larger set of objects runs in the script.

@@ -23,6 +23,7 @@ from tessel.client.link import Link, Value
 from tessel.objects.containers import Search
 from tessel.objects.renaming.cell import Cell
 from tessel.objects.renaming.objects import Objects
+from tessel.objects.renaming.plan import unwrap
 from tessel.objects.renaming.remains import with_old_items
 from tessel.objects.sharing.aliases import Aliases
 from tessel.paths import Files
@@ -44,7 +45,7 @@ from tessel.script.residue.objects import Named
 from tessel.script.start import handlers
 from tessel.script.submit import Submitter
 from tessel.usercode.sites import Sites
-from tessel.values import hooks
+from tessel.values import hooks, raised
 from tessel.values.codec import decode_constants
 
 _NUMBERS = frozenset({int, float, bool, np.float64})
@@ -280,6 +281,7 @@ class Waiter:
                             self.objects.adopt(future)
                     cells = self.objects.cells_behind([*pending, *objects])
                     self._update_cells(cells, partial=True)
+                raised.give_originals(error, [*map(unwrap, written)])
                 self._failures.note_timely(ticket)
             raise
         values = list(map(value_of, futures))

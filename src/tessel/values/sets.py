@@ -42,6 +42,10 @@ def table_of(value: Any, items: list[Any], *, only_of_numbers: bool) -> tuple[An
     return table, *filter(None, [finger])
 
 
+def loses_order(items: list[Any]) -> bool:
+    return len(items) > _MOST_LAID_OUT and any(map(_hashes_by_address, items))
+
+
 def restore(value: Any, items: list[Any], table: list[int] | None = None, finger: int = 0) -> Any:
     """Give a set that has these items what `table_of` returned, and return it."""
     if table is None:

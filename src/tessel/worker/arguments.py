@@ -264,6 +264,10 @@ class Arguments(Decoder):
                 found.add(~at)
         return found
 
+    def written_values(self) -> list[Any]:
+        """Return each written argument, or None for an accumulator."""
+        return [None if type(group[0]) is Handle else group[0] for group in self.writes]
+
     def given_objects(self) -> list[Any]:
         return _inside(self._values())
 

@@ -1,7 +1,8 @@
 #: Wrong answers
-#: A set of over 128 objects that hash by address, or in a notebook of over 128 strings, has another order in a task. Sort it.
+#: A set of over 128 objects that a task writes or returns changes its order, as does any of over 128 strings in a
+#: notebook. Sort it.
 #: Shows: another stdout: exit status 0
-"""The script pairs a task's results with the set that it gave. It passes with 128 stations."""
+"""A task returns a set, and a list in that set's order. It passes with 128 stations."""
 
 from tessel import sync, task
 
@@ -12,9 +13,10 @@ class Station:
 
 
 @task
-def heights(stations):
-    return [each.height for each in stations]
+def survey():
+    stations = {Station(n) for n in range(129)}
+    return stations, [each.height for each in stations]
 
 
-stations = {Station(n) for n in range(129)}
-print(sync(heights(stations)) == [each.height for each in stations])
+stations, heights = sync(survey())
+print(heights == [each.height for each in stations])

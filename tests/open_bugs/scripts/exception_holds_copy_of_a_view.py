@@ -1,7 +1,7 @@
 #: Wrong answers
-#: A task's exception holds a copy of its written argument, so a handler's repair is lost. Repair the argument itself.
+#: A task's exception holds copies of its read arguments and of views, so a handler's repair is lost. Repair the argument.
 #: Shows: another stdout: exit status 0
-"""A task's exception holds the array that it was writing, and the handler repairs that array.
+"""A task's exception holds a view of the array that it was writing, and the handler repairs that.
 
 The exception has a copy, so the repair is lost. It passes if the handler repairs `state`.
 """
@@ -20,7 +20,7 @@ class BlewUp(Exception):
 def step(state: ReadWrite[np.ndarray]):
     state *= 10
     if state.max() > 500:
-        raise BlewUp(state)
+        raise BlewUp(state[:])
 
 
 state = np.ones(2)
