@@ -39,25 +39,24 @@ def test_shared_objects_give_the_right_answer_or_an_error(program, seed, cluster
     assert expected.status == 0, f"Broken program: {expected}"
     if actual.status != 0 and "TaskMisuse" in actual.stderr:
         assert SCRIPT in dict(lines_named(actual.stderr)), str(actual)
+        assert expected.stdout.startswith(actual.stdout), str(actual)
     else:
         assert_same(expected, actual)
 
 
 @pytest.mark.parametrize("seed", SEEDS[::2])
 @pytest.mark.parametrize("program", [sharing_program, undone_program])
+@pytest.mark.usefixtures("one_go")
 def test_shared_objects_that_never_change_are_not_refused(program, seed, cluster, tmp_path):
     source = program(*range(10 * seed, 10 * seed + 20), harmless=True)
     assert_same(*run_with_oracle(cluster.runner, tmp_path, {SCRIPT: source}))
 
 
 class DyingProgram(RichProgram):
-    """Kills itself at a few places, once at each. It leaves files to its tasks, since nothing
-    promises to undo what a script does to a file itself."""
+    """Kills itself at a few places, once at each."""
 
     def statements(self):
-        statements = super().statements() | {self.death: 2}
-        del statements[self.file_operation]
-        return statements
+        return super().statements() | {self.death: 2}
 
     def death(self):
         return f"die_once('../fuses/{self.tag()}')"

@@ -23,6 +23,7 @@ from tessel.client.link import Link, Value
 from tessel.objects.containers import Search
 from tessel.objects.renaming.cell import Cell
 from tessel.objects.renaming.objects import Objects
+from tessel.objects.renaming.plan import unwrap
 from tessel.objects.renaming.remains import with_old_items
 from tessel.objects.sharing.aliases import Aliases
 from tessel.paths import Files
@@ -33,6 +34,7 @@ from tessel.script.ambient.follower import Follower
 from tessel.script.calls import Caller
 from tessel.script.doubts import Doubts
 from tessel.script.failures import Failures
+from tessel.script.fallback import Fallback
 from tessel.script.lifting.paths import PathLifter
 from tessel.script.mapper import Mapper
 from tessel.script.printing.output import Output
@@ -43,8 +45,9 @@ from tessel.script.residue.objects import Named
 from tessel.script.start import handlers
 from tessel.script.submit import Submitter
 from tessel.usercode.sites import Sites
-from tessel.values import hooks
+from tessel.values import hooks, raised
 from tessel.values.codec import decode_constants
+from tessel.values.garbage import uninterrupted
 
 _NUMBERS = frozenset({int, float, bool, np.float64})
 _FETCH_AT_ONCE = 16384
@@ -62,7 +65,9 @@ class Waiter:
         files: Files,
         output: Output,
         lock: threading.RLock,
+        fallback: Fallback,
     ) -> None:
+        self.fallback = fallback
         self._link, self._failures, self.awaited = link, failures, failures.awaited
         self._files, self._output, self._lock = files, output, lock
         hooks.replay_updates = self._replay_updates
@@ -250,7 +255,7 @@ class Waiter:
             if not (isinstance(value, Report) or any(r.block in spoilt for r in cell.regions))
         ]
         with self.aliases.releasing():
-            self.objects.update(sound)
+            uninterrupted(self.objects.update, sound)
         return failed
 
     def inherits_failure(self, result: Any, ticket: int) -> bool:
@@ -276,9 +281,8 @@ class Waiter:
                         if future._tessel_version:
                             self.objects.adopt(future)
                     cells = self.objects.cells_behind([*pending, *objects])
-                    for cell in cells:
-                        self.submitter.replays.mend(cell, ticket)
                     self._update_cells(cells, partial=True)
+                raised.give_originals(error, [*map(unwrap, written)])
                 self._failures.note_timely(ticket)
             raise
         values = list(map(value_of, futures))

@@ -13,7 +13,7 @@ from tessel.protocol.work import Call
 from tessel.values import arrays, codec, defaults, definitions, forms, hooks, places
 from tessel.values.compare import change_between, difference
 from tessel.values.decoder import Decoder
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit
 from tessel.values.joins import Spot
 from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
@@ -264,6 +264,10 @@ class Arguments(Decoder):
                 found.add(~at)
         return found
 
+    def written_values(self) -> list[Any]:
+        """Return each written argument, or None for an accumulator."""
+        return [None if type(group[0]) is Handle else group[0] for group in self.writes]
+
     def given_objects(self) -> list[Any]:
         return _inside(self._values())
 
@@ -343,7 +347,7 @@ class Arguments(Decoder):
             for place, value in tested:
                 alike = type(found) is type(value) and id(found) not in originals
                 if alike and difference(found, value) is None:
-                    raise TaskMisuse(
+                    raise Unfit(
                         f"the task compares {places.describe(*place)} by identity, but an object"
                         " that comes from another task can only be a copy of it. Make it an Enum"
                         " member, or give its class an __eq__ and use =="

@@ -15,7 +15,7 @@ from tessel.script.start import handlers
 from tessel.values import caches, hooks, tally
 from tessel.values import made as probes
 from tessel.values.catalog import catalog
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import Unfit
 
 # These take any error for a value that cannot be compared, and would so take a handler's too.
 for _probe in probes.describe, probes.digest, probes.digest_of_numbers:
@@ -114,7 +114,7 @@ class Fills:
                 f"the cached function {_name_of(cache)} calls itself and prints, and may repeat"
                 " what it printed in a task. Print outside it, or call it in the script first"
             )
-            self._output.object_to(TaskMisuse(problem), self._output.site)
+            self._output.object_to(Unfit(problem), self._output.site)
 
     def _begin(self, cache: str, arguments: str) -> None:
         self._repeated.append(self._own(arguments) in self._entries[cache])
@@ -191,7 +191,7 @@ class Fills:
             f" reads has changed since{other_cause}. Call {name}.cache_clear() after the change, or"
             " call it once in the script to keep the old result"
         )
-        self._output.object_to(TaskMisuse(problem), self._output.site)
+        self._output.object_to(Unfit(problem), self._output.site)
 
     def _own(self, arguments: str) -> str:
         return self._objects.names_in(self._output.ticket).own(arguments)

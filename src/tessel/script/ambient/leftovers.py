@@ -26,7 +26,7 @@ from tessel.script.printing.output import Output
 from tessel.script.residue.judge import home_note
 from tessel.usercode.sites import Site, Sites
 from tessel.values import codec, hooks
-from tessel.values.errors import TaskMisuse, Unfit
+from tessel.values.errors import Unfit
 
 _FIX = "Make the change in the script, or in a `with` block in the task"
 _TABLES = (
@@ -120,7 +120,7 @@ class Leftovers:
         for site in sites:
             self._notes[home_note(self._sites.by_number[site])] = package.encode()
         again = "Or run the same command again, and those tasks will run in the script"
-        self._output.object_to(TaskMisuse(f"{problem}. {again}"), sites[0])
+        self._output.object_to(Unfit(f"{problem}. {again}", sites), sites[0])
 
     def _after_call(self, site: Site, key: object, seeded: set[str]) -> None:
         changes = self._foreseen[site.number]
@@ -183,7 +183,7 @@ class Leftovers:
                 f"a task leaves {names[0]} changed, to a value that cannot be sent. {_FIX}. Or run"
                 " the same command again, and that task will run in the script"
             )
-            self._output.object_once(TaskMisuse(problem), site.number)
+            self._output.object_once(Unfit(problem), site.number)
 
     def _has_same(self, key: str) -> bool:
         """A lazy start comes to the same in the script."""
@@ -245,7 +245,8 @@ class Leftovers:
         words = "1", *self._noted(self._sites.by_number[site]), *changed
         self._notes[_wait_note(self._sites.by_number[site])] = " ".join(words).encode()
         again = "Or run the same command again, and that task's calls will wait"
-        self._output.object_once(Unfit(f"{problem}. {again}", [site]), site)
+        (error := Unfit(f"{problem}. {again}", [site])).is_noted = True
+        self._output.object_once(error, site)
 
 
 def _wait_note(site: Site) -> str:
