@@ -114,6 +114,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     denied: int | None = None  #: What the node's disk did not let the task do, as for `os.access`.
     is_split: bool = False  #: See `intercept/copies.c`.
     guarded: list[bytes] = []  #: If this only says that it may be a lock: untracked files updated.
+    builds: dict[bytes, str] = {}  #: If this only says which installed programs the task ran.
 
     @property
     def is_listing(self) -> bool:
@@ -143,6 +144,7 @@ class Write(msgspec.Struct, array_like=True, gc=False):
     found_mode: int | None = None
     locks: list[Lock] = []  #: Of a given file: those that the script held at the call.
     expires: bool = False  #: Of what is given: see `flags_at_look` in `intercept/paths.c`.
+    moved_from: bytes = b""  #: The name that this very file had, if the task has taken that away.
 
     @property
     def sets_folder_mode(self) -> bool:
