@@ -261,3 +261,10 @@ def test_arguments_and_standard_input_reach_the_script(cluster, tmp_path):
     args = ["--fresh", "-h", "two words", "--"]
     outcome = run(cluster.runner, tmp_path, source, args=args, stdin="typed\n")
     assert outcome.stdout == f"TYPED {[SCRIPT, *args]}\n"
+
+
+def test_a_duration_for_each_call_makes_few_tasks():
+    from tessel import task
+
+    simulate = task(lambda: None)
+    assert len({simulate.options(duration=60 + each / 1000) for each in range(5000)}) < 200

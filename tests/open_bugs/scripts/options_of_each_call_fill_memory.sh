@@ -1,5 +1,5 @@
 #: Hangs, crashes, stopped jobs and slowness
-#: Each new value in `f.options(...)`, such as a `duration` for each call, takes 10 to 20 kB until the job ends, in the script, the
+#: Each new `memory` or `timeout` in `f.options(...)` takes 10 to 20 kB until the job ends, in the script, the
 #: master and each worker, whatever `--window` is. Round the values to a few.
 #: Shows: FAULT: the script grew by
 # Right: 1,500 done calls leave under 10 MB. Control, as a second argument: `control` has only ten values.
@@ -12,7 +12,7 @@ def simulate(member):
     return member
 def megabytes_after(members):
     for member in members:
-        simulate.options(duration=1 + member % $values / 10_000)(member)
+        simulate.options(timeout=1000 + member % $values / 10_000)(member)
     tessel.barrier()
     return int(re.search(r"RssAnon:\s*(\d+)", open("/proc/self/status").read())[1]) // 1024
 sizes = [megabytes_after(range(first, first + 100)) for first in range(0, 1600, 100)]
