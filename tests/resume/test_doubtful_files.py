@@ -6,8 +6,9 @@ import subprocess
 
 import pytest
 
+from tessel.undo.jobs import Index
 from tests.support.scripts import SCRIPT, write_files
-from tests.support.stores import await_seals
+from tests.support.stores import await_seals, stores_of
 
 #: With `../stop`, it is killed while `slow` runs.
 HEAD = """
@@ -150,3 +151,15 @@ def test_a_program_that_asks_for_the_free_room_runs_again(stop, cluster):
     first = (work / "../told").read_text()
     assert cluster.runner.run(work).status == 0
     assert (work / "../told").read_text() != first
+
+
+def test_keep_asks_about_an_undeclared_output_after_a_lost_machine(stop, cluster):
+    work = stop('tessel.sync(tessel.task(os.system)("echo whole > out"))')
+    await_seals(work)
+    (store,) = stores_of(work)
+    index = Index.load(str(store))
+    index.runs[0].cache = "another boot"
+    index.save()
+    (store / "run-0/seal").unlink()
+    outcome = cluster.runner.run(work, options=["--keep"])
+    assert "out may be incomplete" in outcome.stderr, str(outcome)

@@ -149,6 +149,20 @@ def test_an_edit_of_the_only_file_in_a_new_folder_is_no_supplied_input(project, 
     assert f"--keep {project / 'out/a'}." in project.refusal()
 
 
+@pytest.mark.parametrize("making", ["touch()", "mkdir()", "symlink_to('a')"])
+def test_a_name_that_was_made_as_the_run_was_killed_is_its_own(project, making):
+    project.write(f"""
+        import fcntl
+        os.mkdir("out"); Path("out/a").touch()
+        if not run.is_resumed:  # The kill comes as the system call returns.
+            fcntl.fcntl(folder := os.open("out", os.O_RDONLY), fcntl.F_SETSIG, 9)
+            fcntl.fcntl(folder, fcntl.F_NOTIFY, fcntl.DN_CREATE)
+        Path("out/b").{making}
+    """)
+    project.run(status=-9)
+    project.run()
+
+
 def test_a_kept_file_keeps_its_folder_and_nothing_else(project):
     project.write(
         """

@@ -193,6 +193,7 @@ static void keep_name(Call *call, const Site *site, bool is_removal) {
         return vacate(call, site);
     call->taken = name_of(site);
     call->taken->holder = 0;
+    call->taken->is_awaited = !exists(site);
     call->ending = ENDS_NAMING;
 }
 
@@ -634,6 +635,8 @@ void after_naming(Call *call, long result) {
         if (record->kind == MOVED)
             follow_move(record);
     }
+    if (call->taken)
+        call->taken->is_awaited = false;
     if (result < 0)
         return;
     if (call->outlets_go.path)

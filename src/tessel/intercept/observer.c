@@ -276,7 +276,9 @@ bool tessel_log_look_on(const char *run) {
 
 /* Whether someone else has put this into a folder that the run made or moved in. */
 static bool is_added(const Site *site) {
-    return site->is_tracked && site->self.stx_mode && !find_inode(&site->self) && is_own_folder(&site->folder);
+    return site->is_tracked && site->self.stx_mode && !find_inode(&site->self) &&
+           is_own_folder(&site->folder) &&
+           (!name_of(site)->is_awaited || (S_ISREG(site->self.stx_mode) && site->self.stx_size));
 }
 
 bool tessel_log_has_changed(const char *path, bool or_added) {

@@ -127,6 +127,7 @@ typedef struct {
     long made[2]; /* Stamps. */
     long holder;  /* The serial that the job left there, NO_HOLDER, or 0. */
     bool was_gone;
+    bool is_awaited; /* A call of the job's is making it, or was killed as it did. */
 } Name;
 
 enum { NO_HOLDER = -1 };

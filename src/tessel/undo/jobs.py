@@ -19,6 +19,7 @@ from tessel.undo.records import Kind, Log, Record
 FORMAT = 1
 EXEMPT = "exempt"  #: A run's list of the paths that it does not track.
 ENSURED = "ensured"  #: Of the folders that it made, and would have been as content to find.
+UNDECLARED = "undeclared"  #: In its folder, once any of its files may be a task's output.
 WENT_BACK = (
     "went-back"  #: Of the marks that it went back to, by removals that are not the script's.
 )

@@ -19,7 +19,7 @@ from tessel.undo import (
     tidying,
 )
 from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused, named
-from tessel.undo.jobs import Index, LoggedRun, State
+from tessel.undo.jobs import UNDECLARED, Index, LoggedRun, State
 from tessel.undo.records import CHANGES, IS_AHEAD, Head, Kind, changed_paths
 from tessel.undo.saving import Saver
 from tessel.undo.seals import Seal
@@ -153,7 +153,9 @@ def _ask_if_unsynced(run: LoggedRun, choice: Choice) -> None:
     if not ((seal := seals.load(run)) and seal.is_by_times) or run.log[Head.KEEPS]:
         return
     declared = {each.path for each in run.records() if each.kind == Kind.DECLARED}
-    outputs = [p for p in seal.contents() if files.is_file(p) and files.is_within(p, declared)]
+    outputs = [p for p in seal.contents() if files.is_file(p)]
+    if not files.exists(f"{run.folder}/{UNDECLARED}"):
+        outputs = [path for path in outputs if files.is_within(path, declared)]
     if not (choice.keep or choice.fresh):
         outputs = [path for path in outputs if files.is_within(path, choice.kept_paths)]
     if outputs:

@@ -17,8 +17,7 @@ class ListingOrders:
         self._sources: list[tuple[str, bytes]] | None = None
 
     def give(self, sources: list[tuple[str, bytes]]) -> None:
-        """Take the path and the encoded `Times` of each of a call's inputs."""
-        sources = [(path, text) for path, text in sources if len(times.decode(text).by_name) > 2]
+        """Take the path and the encoded `Times` of each of a call's folders."""
         if sources == self._sources and (not sources or self._file.exists()):
             return
         folders: dict[str, dict[str, None]] = defaultdict(dict)
