@@ -31,10 +31,15 @@ The change stays in its worker. The source now only says which changes are watch
 A compiled setting with a getter, a public option that no code names, and a library that some task is expected to set up still
 stop at once. So does a call that cannot be tried, if the place has readers and calls follow.
 
+A first version took any function that stores into the place for its maker, and excused a reader for good once it had run in a task
+that made the change. Both let `solve(tolerance=None)` silently miss the last caller's option. Now a maker must store under no
+condition, and workers give the functions cold code after each task, so that each call's reads show.
+
 ## What it cannot tell
 
 - A reader that ran only before the call counts too. So does one inside a routine that overwrites the place (`script_shares_scratch_with_tasks`).
-- Compiled code's read of a private global is seen only by trials. So is a read by a call that began before the change was known.
+- Compiled code's read of a private global is seen only by trials. So is a read by a call that also stores there, or
+  that began in another worker before the change was known.
 
 ## The same test for private state: a failed attempt
 

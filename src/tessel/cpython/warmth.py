@@ -1,21 +1,20 @@
-"""Whether a code object has ever run in this process. The interpreter counts that for itself."""
+"""Whether a code object has run in this process. The interpreter counts that for itself."""
 
 import ctypes
-import functools
 import sys
-from collections.abc import Callable
 from types import CodeType
 
 _WARMUP_OFFSET = 52  # Of `co_warmup`, which later versions have in each instruction's cache.
 
 
-def has_run(code: CodeType) -> Callable[[], bool]:
-    """Return a test."""
-    return functools.partial(_differs, code, _counters(code.replace()))
+def has_run(code: CodeType) -> bool:
+    return _counters(code) != _counters(code.replace())
 
 
-def _differs(code: CodeType, fresh: bytes) -> bool:
-    return _counters(code) != fresh
+def cold(code: CodeType) -> CodeType:
+    """Return a copy of which no part has run."""
+    inner = (cold(each) if type(each) is CodeType else each for each in code.co_consts)
+    return code.replace(co_consts=tuple(inner))
 
 
 def _counters(code: CodeType) -> bytes:

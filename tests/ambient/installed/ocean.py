@@ -154,3 +154,14 @@ solver = _import_solver
 
 def solve(value):
     return solver(value)
+
+
+_tolerance = 1.0
+
+
+class Solver:
+    def solve(self, tolerance=None):
+        global _tolerance
+        if tolerance is not None:
+            _tolerance = tolerance
+        return 2 * _tolerance

@@ -46,6 +46,7 @@ class _Store(NamedTuple):
     is_inside: bool  #: Whether it is to an entry of what the place holds.
     is_own: bool  #: Whether it is a method's, to its own object.
     is_derived: bool  #: Whether the value is worked out from such a parameter.
+    is_certain: bool  #: Whether it is under no condition.
 
 
 Functions = dict[str, list[types.FunctionType]]  #: See `Inventory`.
@@ -214,14 +215,21 @@ def modules_near(path: places.Path) -> frozenset[str]:
 
 
 def only_makes(code: types.CodeType, name: str) -> bool:
-    """Say whether a function stores into a place, and hands its user nothing that it found."""
+    """Say whether a function that names a place takes nothing from it that a caller has chosen."""
     stores, is_returned = _read(code, _MANGLED.sub("", name))
     uses = [step.opname for step in dis.get_instructions(code) if step.argval == name]
-    uses = [use for use in uses if use.endswith("GLOBAL")] or uses or [""]
-    if not stores or code.co_name.startswith("_") or stores[0].is_tested:
-        return bool(stores) or not any(use.startswith("LOAD") for use in uses)
-    builds_on_it = uses[0].startswith("LOAD") and not all(store.is_inside for store in stores)
-    return not (is_returned or builds_on_it)
+    uses = [use for use in uses if use.endswith("GLOBAL")] or uses
+    loads = [use for use in uses if use.endswith(("GLOBAL", "ATTR", "DEREF")) and "LOAD" in use]
+    if len(loads) + uses.count("LOAD_METHOD") <= sum(store.is_inside for store in stores):
+        return True
+    if not stores:
+        return False
+    if not any(store.is_given or store.is_derived for store in stores):
+        is_lazy = stores[0].is_tested and not any(store.adds for store in stores)
+        if is_lazy or (code.co_name.startswith("_") and all(store.is_fixed for store in stores)):
+            return True
+    comes_first = "STORE" in uses[0] or all(each.is_inside and not each.adds for each in stores)
+    return comes_first and not is_returned and any(store.is_certain for store in stores)
 
 
 def _stores_into(change: Change, functions: Functions) -> tuple[list[_Store], bool]:
@@ -262,6 +270,8 @@ def _read(code: types.CodeType, name: str) -> tuple[list[_Store], bool]:
     writes = [write for node in nodes for write in _writes(node)]
     writes = [(*_split(target, name), value, adds) for target, value, adds in writes]
     is_tested = _is_tested(nodes, name)
+    branches = (node for node in nodes[2:] if isinstance(node, ast.If | ast.For | ast.Match))
+    optional = {each for node in branches for each in ast.walk(node)}
     methods, stores = [node.func for node in nodes if isinstance(node, ast.Call)], []
     for place, keys, value, adds in writes:
         is_own = isinstance(place, ast.Attribute) and _names(place) == {"self"} and not keys
@@ -275,7 +285,9 @@ def _read(code: types.CodeType, name: str) -> tuple[list[_Store], bool]:
             sources = _sources(words, nodes) - _sources(set().union(*map(_names, keys)), nodes)
             is_count = adds and not is_inside
             kind = is_inside, _names(place) == {"self"}, bool(sources & given) and not is_count
-            stores.append(_Store(is_given, is_tested, adds, is_fixed, constant, *kind))
+            stores.append(
+                _Store(is_given, is_tested, adds, is_fixed, constant, *kind, place not in optional)
+            )
     results = (node.value for node in nodes if isinstance(node, ast.Return) and node.value)
     return stores, any(_split(result, name)[0] for result in results)
 

@@ -9,12 +9,11 @@ import ast
 import dis
 import functools
 import sys
-from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType
 from typing import NamedTuple
 
 from tessel.ambient.installed import packages, places, purposes, setters, settings
-from tessel.cpython.warmth import has_run
+from tessel.cpython.warmth import cold, has_run
 from tessel.values import hooks
 from tessel.values._guard import Guard
 from tessel.values.modules import find_import
@@ -28,7 +27,6 @@ class Place(NamedTuple):
     is_global: bool
     homes: tuple[str, ...]  #: The packages whose code may.
     makers: tuple[str, ...] = ()  #: The functions that store into it, and do not build on it.
-    helpers: tuple[str, ...] = ()  #: Those that read it, but call a maker too.
 
     @property
     def key(self) -> str:
@@ -44,15 +42,15 @@ class Aside:
 
     def __init__(self) -> None:
         self.news: list[Place] = []  #: Those that tasks are first to change here, until taken.
-        self._changed: set[str] = set()  # Keys.
+        self._changed: set[str] = set()  # Keys,
+        self._by_task: set[str] = set()  # and those of the running task.
         self._watched: dict[str, Place] = {}
-        self._excused: set[tuple[str, str]] = set()  # They ran in a task that made the change.
 
     def watch(self, names: list[str], guard: Guard) -> None:
         told = (Place(*ast.literal_eval(n[len(PREFIX) :])) for n in names if n.startswith(PREFIX))
         self._watched |= {place.key: place for place in told}
         if self._watched:
-            guard.expect_equal(self._reads, set())
+            guard.expect_same(self._has_news, False)
 
     def take(self, path: places.Path) -> bool:
         """Say whether a change that the running task has made can stay here."""
@@ -61,19 +59,25 @@ class Aside:
         settings.leave(path)
         self.news += [place] * (place.key not in self._changed)
         self._changed.add(place.key)
-        self._watched[place.key] = place
-        self._excused.update((place.key, name) for name in have_run(place))
-        keys = tuple(map(str, path))
+        self._by_task.add(place.key)
+        self._watched[place.key], keys = place, tuple(map(str, path))
         hooks.tell("changed", tuple(place), keys, sign_at(keys), callable(places.find(path)))
         return True
 
     def tell_reads(self) -> None:
-        for read in sorted(self._reads()):
-            hooks.tell("read", *read)
+        """Those of a task that has not stored there. The next task's are then counted anew."""
+        watched = [*filter(can_be_read, self._watched.values())]
+        for place in watched:
+            is_own = place.key in self._changed  # Otherwise a maker may have run at the import.
+            has_stored = place.key in self._by_task or (is_own and _ran(place) & {*place.makers})
+            for name in () if has_stored else have_run(place)[:1]:
+                hooks.tell("read", place.key, name, is_own)
+        for function in {each for place in filter(_ran, watched) for each in _users(place)}:
+            function.__code__ = cold(function.__code__)
+        self._by_task.clear()
 
-    def _reads(self) -> set[tuple[str, str]]:
-        found = {(key, name) for key, place in self._watched.items() for name in have_run(place)}
-        return found - self._excused
+    def _has_news(self) -> bool:
+        return any(map(_ran, filter(can_be_read, self._watched.values())))
 
 
 def place_of(path: places.Path) -> Place | None:
@@ -95,50 +99,69 @@ def sign_at(path: places.Path) -> str:
 
 def names_for(place: Place) -> set[str]:
     """Return those by which the user's code could read it. A method's has its class's."""
-    return {place.name, *(name for name, _ in _readers(place, len(sys.modules)))}
+    return {place.name, *_readers(place)}
 
 
 def can_be_read(place: Place) -> bool:
-    return bool(_readers(place, len(sys.modules)))
+    return bool(_readers(place))
 
 
 def have_run(place: Place) -> list[str]:
     """Return those of the functions that read what another has to have stored."""
-    is_own = place.key in settings.changed_here
-    found = (name for name, test in _readers(place, len(sys.modules)) if test())
-    return [name for name in found if not (is_own and name in place.helpers)]
+    return sorted(_ran(place).difference(place.makers))
+
+
+def _readers(place: Place) -> set[str]:
+    return set().union(*_users(place).values()).difference(place.makers)
+
+
+def _ran(place: Place) -> set[str]:
+    return {
+        code.co_qualname
+        for function, names in _users(place).items()
+        for code in _codes_in(function)
+        if code.co_qualname in names and has_run(code)
+    }
 
 
 @functools.cache
 def _place_at(path: places.Path) -> Place:
     homes = {module.partition(".")[0] for module in purposes.modules_near(path)}
     place = Place(path[0], str(path[-1]), len(path) == 2, tuple(sorted(homes)))
-    users = [*_users(place)]
-    makers = [code for code in users if purposes.only_makes(code, place.name)]
-    helpers = (code for code in users if any(each.co_name in code.co_names for each in makers))
-    return place._replace(
-        makers=tuple(sorted({code.co_qualname for code in makers})),
-        helpers=tuple(sorted({code.co_qualname for code in helpers})),
-    )
+    codes = [
+        c for e, names in _users(place).items() for c in _codes_in(e) if c.co_qualname in names
+    ]
+    # A property's getter and setter have one name.
+    others = {code.co_qualname for code in codes if not purposes.only_makes(code, place.name)}
+    return place._replace(makers=tuple(sorted({code.co_qualname for code in codes} - others)))
+
+
+def _users(place: Place) -> dict[FunctionType, set[str]]:
+    """Return the functions that name it, each with the names of its parts that do."""
+    count = sum(len(settings.functions.get(home, ())) for home in place.homes)
+    return _find_users(place, count) if place.module in sys.modules else {}
 
 
 @functools.lru_cache(maxsize=1024)
-def _readers(place: Place, module_count: int) -> list[tuple[str, Callable[[], bool]]]:
-    return [(c.co_qualname, has_run(c)) for c in _users(place) if c.co_qualname not in place.makers]
-
-
-def _users(place: Place) -> Iterator[CodeType]:
+def _find_users(place: Place, function_count: int) -> dict[FunctionType, set[str]]:
     module, name = packages.names_of(sys.modules.get(place.module)), place.name
     caches = (each for each in [*module.values()] if type(each) is functools._lru_cache_wrapper)
     outer = [*caches, *(each for home in place.homes for each in settings.functions.get(home, ()))]
-    found = {*outer, *(getattr(each, "__wrapped__", each) for each in outer)} if module else set()
-    for function in (each for each in found if type(each) is FunctionType):
-        codes = [function.__code__]
-        for code in codes:
-            codes += (each for each in code.co_consts if type(each) is CodeType)
+    whole = {*outer, *(getattr(each, "__wrapped__", each) for each in outer)}
+    found: dict[FunctionType, set[str]] = {}
+    for function in (each for each in whole if type(each) is FunctionType):
+        for code in _codes_in(function):
             is_named = name in code.co_names or name in code.co_freevars
             if is_named and (not place.is_global or _uses_global(code, function, place)):
-                yield code
+                found.setdefault(function, set()).add(code.co_qualname)
+    return found
+
+
+def _codes_in(function: FunctionType) -> list[CodeType]:
+    codes = [function.__code__]
+    for code in codes:
+        codes += (each for each in code.co_consts if type(each) is CodeType)
+    return codes
 
 
 def _uses_global(code: CodeType, function: FunctionType, place: Place) -> bool:

@@ -50,6 +50,7 @@ class Leftovers:
         self._notes: dict[str, bytes] = {}
         self._unread: dict[str, tuple[readers.Place, str, int]] = {}  # With a name, and a site.
         self._signs: dict[str, dict[places.Path, str]] = {}  # Of what tasks have left, by that key.
+        self._early_reads: dict[str, str] = {}
         output.notices |= {"changed": self._hear_of_change, "read": self._hear_of_read}
         output.notices["leftovers"] = self._hear_of_tables
         output.notices["settings"] = self._hear_of_settings
@@ -106,7 +107,7 @@ class Leftovers:
         """Object, and say so, if the script has read what a task has changed on the side."""
         for key, (place, *_) in [*self._unread.items()]:
             if (names := readers.have_run(place)) and not self._has_same(key):
-                self._hear_of_read(key, names[0], "the script")
+                self._object_to_read(key, names[0], "the script")
                 return True
         return False
 
@@ -201,10 +202,19 @@ class Leftovers:
         hooks.state_changed()
         self._output.watch_prints()
         if not is_callable and text_with(self._sites.by_number[site].file).spells(place.name):
-            self._hear_of_read(place.key, "its own code", "the script")
+            self._object_to_read(place.key, "its own code", "the script")
+        if function := self._early_reads.pop(place.key, ""):
+            self._object_to_read(place.key, function, "another task")
         self.look()
 
-    def _hear_of_read(self, key: str, function: str, reader: str = "another task") -> None:
+    def _hear_of_read(self, key: str, function: str, is_own: bool) -> None:
+        """It `is_own` if an earlier task of the same worker has changed the place."""
+        if key not in self._signs:  # That one comes later in the program.
+            self._early_reads.update({key: function} if is_own else {})
+        elif not (is_own and all(self._signs[key].values())):
+            self._object_to_read(key, function, "another task")
+
+    def _object_to_read(self, key: str, function: str, reader: str) -> None:
         if found := self._unread.pop(key, None):
             place, text, site = found
             changed = [place, *(each for each, _, its in self._unread.values() if its == site)]
