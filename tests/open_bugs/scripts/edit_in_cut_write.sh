@@ -28,7 +28,7 @@ import os, threading
 from tessel.undo import finding, watcher
 run = finding.find(finding.Job(os.getcwd(), "s.py")).standing()
 watcher._await_end(run, os.open(f"{run.folder}/alive", os.O_RDWR), threading.Event())
-watcher._seal(run)
+watcher._seal(run, "/proc/self/cwd")
 P
 timeout 120 "$T" run s.py; status=$?
 [ "$(cat out)" = "$right" ]; verdict $? "exit $status, out is $(cat out)"
