@@ -5,6 +5,7 @@ import random
 import subprocess
 import sys
 
+import pandas as pd
 import pytest
 
 from tessel.values import codec
@@ -39,3 +40,9 @@ def test_strings_keep_their_order_under_another_hash_seed(count):
     assert [n for n in range(300) if str(n) in copy] == list(range(count))
     copy.update(map(str, range(300)))
     assert len(copy) == 300
+
+
+def test_a_set_in_a_series_keeps_its_order():
+    names = {f"station{n}" for n in range(300)} - {f"station{n}" for n in range(0, 300, 3)}
+    (copy,) = codec.decode(b"".join(codec.encode([pd.Series([names])])))
+    assert list(copy[0]) == list(names)

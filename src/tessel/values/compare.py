@@ -14,6 +14,7 @@ import inspect
 import itertools
 import operator
 import sys
+import weakref
 from collections.abc import Callable, Container, Iterable
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -30,6 +31,7 @@ from tessel.values import (
     lazy,
     properties,
     reducers,
+    tensors,
     unabridged,
 )
 from tessel.values.catalog import catalog
@@ -97,8 +99,9 @@ class _Comparison:
         if isinstance(old, np.ndarray) and not old.dtype.hasobject:
             if not arrays.have_same_items(old, new):
                 return ""
-            _repeat_reads(old, new)
             return self._attributes(old, new) or self._newly_set(old, new)
+        if cls is weakref.ref:
+            return self.values(old(), new())
         if cls is FunctionType:
             return self._closures(old, new)
         if isinstance(old, type | ModuleType):
@@ -120,8 +123,8 @@ class _Comparison:
         if found is None or _library_finds_equal(old, new):
             self.may_be_unmeant = False
             return None
-        if is_installed_class(type(old)):  # The outermost decides. Tables hold the user's data.
-            self.may_be_unmeant = not (hasattr(type(old), "__setitem__") or is_stream(old))
+        if is_installed_class(type(old)):  # The outermost decides.
+            self.may_be_unmeant = not _is_users_data(old)
         return found
 
     def _first(self, pairs: Iterable[tuple[str, Any, Any]]) -> str | None:
@@ -171,6 +174,8 @@ class _Comparison:
         )
 
     def _attributes(self, old: Any, new: Any) -> str | None:
+        if is_installed_class(type(old)):
+            _repeat_reads(old, new)
         return self._named(type(old), reducers.attributes(old), reducers.attributes(new))
 
     def _newly_set(self, old: Any, new: Any) -> str | None:
@@ -256,12 +261,24 @@ def _settle(reduction: Any) -> Any:
     return arguments, {} if state is None else state, list(items or ()), list(pairs or ())
 
 
-def _repeat_reads(old: np.ndarray, new: np.ndarray) -> None:
-    """A library's array of records may keep each field that has been read."""
-    if old.dtype.names and is_installed_class(type(old)):
-        tables = (e for n, e in reducers.attributes(new).items() if n[0] == "_" and type(e) is dict)
+def _repeat_reads(old: Any, new: Any) -> None:
+    """A descriptor may keep what it gives, and an array of records each field that it has given."""
+    now = reducers.attributes(new)
+    for name in now.keys() - reducers.attributes(old).keys():
+        is_computed = hasattr(inspect.getattr_static(type(old), str(name), None), "__get__")
+        if is_computed and not is_cache(type(old), name, None):
+            with contextlib.suppress(Exception):  # Then the attribute counts as a change.
+                getattr(old, name)
+    if isinstance(old, np.ndarray) and old.dtype.names:
+        tables = (each for name, each in now.items() if name[0] == "_" and type(each) is dict)
         for name in filter(old.dtype.names.__contains__, itertools.chain(*tables)):
             old[name]
+
+
+def _is_users_data(value: Any) -> bool:
+    """Say whether all that a read can do to such an object is known here."""
+    is_table = any(hasattr(type(value), name) for name in ("iloc", "identical", "tocsr"))
+    return is_table or isinstance(value, np.ndarray) or is_stream(value) or tensors.is_tensor(value)
 
 
 def _has_raw_memory(part: Any) -> bool:
@@ -331,8 +348,8 @@ def is_cache(cls: type, name: str, before: Any) -> bool:
         return False
     if cls.__module__.startswith("matplotlib.") and name in ("_isinit", "_cid_gen"):
         return True  # A colormap makes its table at first use, and pickling moves that counter.
-    if name == "_name":
-        return False
+    if name in ("_name", "cache"):
+        return name == "cache" and is_installed_class(cls)
     return name.startswith("_") and (before is None or "cache" in name or name == "_sharedmask")
 
 

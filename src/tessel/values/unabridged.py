@@ -131,7 +131,7 @@ def _is_remade_as_another(value: Any) -> bool:
         return False
     try:
         return bool((twin := own[0](*own[1])) != value and twin == own[0](*own[1]))
-    except (TypeError, ValueError):
+    except Exception:  # Loading its pickle would fail in the same way.
         return True
 
 

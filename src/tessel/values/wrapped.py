@@ -90,6 +90,12 @@ def is_column(array: Any) -> bool:
     return type(array).__module__ == "astropy.table.column"
 
 
+def has_groups(column: Any) -> bool:
+    """Its pickle has neither its own nor its table's."""
+    owners = (each for each in (column, column.parent_table) if each is not None)
+    return any(getattr(vars(e).get("_groups"), "_indices", None) is not None for e in owners)
+
+
 def reduce_geometry(geometry: Any) -> Any:
     """Add the grid that it is snapped to. Snapping it anew would reorder its points."""
     reduction = geometry.__reduce_ex__(4)

@@ -5,6 +5,7 @@ not ended by then, it is presumed to do as its task last did, and a wrong guess 
 task's first such call is waited for.
 """
 
+import os
 import threading
 import weakref
 from collections.abc import Callable, Sequence
@@ -34,6 +35,7 @@ class Forms:
         self._latest: dict[int, _Reading] = {}  # By the object's id, until it is next used.
         self._untold: dict[int, dict[int, _Reading]] = {}  # By ticket, and the object's number.
         self._habits: dict[object, int] = {}  # By role, the form that it was last given.
+        self._process = os.getpid()
         hooks.catch_up_forms = self._catch_up
 
     def note_call(self, ticket: int, site: Site, objects: Sequence[Any], written: int) -> None:
@@ -67,7 +69,8 @@ class Forms:
         reading = self._latest.pop(id(value), None)
         if reading is None or (type(reading.mark) is list and reading.mark != self._mark_of(value)):
             return False
-        if reading.role not in self._habits and _is_likely(reading.cls):
+        can_wait = os.getpid() == self._process and self._link.settled <= reading.ticket
+        if can_wait and reading.role not in self._habits and _is_likely(reading.cls):
             self._link.wait(reading.ticket)
         with self._lock:
             if reading.after is None and self._link.settled <= reading.ticket:

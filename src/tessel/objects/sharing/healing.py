@@ -20,7 +20,7 @@ from tessel.objects.sharing.kept import Keeper
 from tessel.objects.sharing.originals import Fault, Form, Place
 from tessel.usercode.sites import has_finalizer
 from tessel.values import codec, hooks, reducers
-from tessel.values.errors import Unfit
+from tessel.values.errors import unfit
 from tessel.values.report import Window
 from tessel.values.windows import Extent, through
 
@@ -167,7 +167,7 @@ class Healing:
 def _require_same_class(own: Any, copy: Any) -> None:
     """Tags are out of step if a pickle has had other parts from one time to the next."""
     if native.real_type(own).__name__ != type(copy).__name__ and not is_array(own):
-        raise Unfit(
+        raise unfit(
             f"a result shares a {type(copy).__name__} with an argument, and Tessel has lost track"
             " of it. Have the task return a copy"
         )

@@ -12,7 +12,7 @@ from typing import Any
 
 from tessel.usercode.sites import Site
 from tessel.values import _audit, compare, handles
-from tessel.values.errors import Unfit
+from tessel.values.errors import Unfit, met
 
 Refuse = Callable[[Unfit, int], None]
 _ACQUIRE = "_acquire_with_cache_info"  # All of a manager's reads begin here.
@@ -43,7 +43,7 @@ class _Guard:
             return self._acquire(*args, **kwargs)
         finally:  # Only now is a pending version of the file in place.
             if error := self.find_change(was_open=was_open):
-                raise error
+                raise met(error)
 
     def find_change(self, *, was_open: bool) -> Unfit | None:
         now = _stamp_of(self._path)
