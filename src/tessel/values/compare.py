@@ -278,7 +278,15 @@ def _repeat_reads(old: Any, new: Any) -> None:
 def _is_users_data(value: Any) -> bool:
     """Say whether all that a read can do to such an object is known here."""
     is_table = any(hasattr(type(value), name) for name in ("iloc", "identical", "tocsr"))
-    return is_table or isinstance(value, np.ndarray) or is_stream(value) or tensors.is_tensor(value)
+    cls: Any = type(value)
+    is_replaced = cls.__hash__ not in (None, object.__hash__)  # It cannot have changed.
+    return (
+        is_table
+        or is_replaced
+        or isinstance(value, np.ndarray)
+        or is_stream(value)
+        or tensors.is_tensor(value)
+    )
 
 
 def _has_raw_memory(part: Any) -> bool:

@@ -11,4 +11,5 @@ def totals(column):
     return column.groups.aggregate(np.sum).tolist()
 
 
-print(totals(Table({"site": [1, 1, 2], "mm": [1.0, 2, 3]}).group_by("site")["mm"]))
+table = Table({"site": [1, 1, 2], "mm": [1.0, 2, 3]}).group_by("site")
+print(totals(table["mm"]))
