@@ -47,7 +47,7 @@ from tessel.script.submit import Submitter
 from tessel.usercode.sites import Sites
 from tessel.values import hooks, raised
 from tessel.values.codec import decode_constants
-from tessel.values.garbage import uninterrupted
+from tessel.values.garbage import Uncollected
 
 _NUMBERS = frozenset({int, float, bool, np.float64})
 _FETCH_AT_ONCE = 16384
@@ -254,8 +254,8 @@ class Waiter:
             for cell, value in pairs
             if not (isinstance(value, Report) or any(r.block in spoilt for r in cell.regions))
         ]
-        with self.aliases.releasing():
-            uninterrupted(self.objects.update, sound)
+        with self.aliases.releasing(), Uncollected():
+            self.objects.update(sound)
         return failed
 
     def inherits_failure(self, result: Any, ticket: int) -> bool:

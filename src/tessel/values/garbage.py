@@ -37,11 +37,15 @@ def confirmed(question: Callable[[], T]) -> T:
             gc.enable()
 
 
-def uninterrupted(step: Callable[..., T], *args: object) -> T:
-    """Let no collection start by itself meanwhile: a finalizer would find objects half renamed."""
-    threshold = gc.get_threshold()[0]
-    try:
+class Uncollected:
+    """No collection starts by itself in this context: a finalizer would find objects half renamed.
+
+    It must leave no frame on the stack, since looks at files below one of `values` are not noted.
+    """
+
+    def __enter__(self) -> None:
+        self._threshold = gc.get_threshold()[0]
         gc.set_threshold(0)
-        return step(*args)
-    finally:
-        gc.set_threshold(threshold)
+
+    def __exit__(self, *_: object) -> None:
+        gc.set_threshold(self._threshold)

@@ -36,7 +36,6 @@ from tessel.trees.sights import SMALL_FILE_BYTES
 from tessel.trees.wildcards import matching, pattern_at
 from tessel.usercode.gating import sources
 from tessel.values import origin
-from tessel.values.garbage import uninterrupted
 from tessel.values.untracked import is_untracked
 
 _FIRST_SWEEP, _MAX_LOOKS = 4096, 400_000
@@ -59,8 +58,7 @@ _TOOLING = (
 )
 _LOCKING = "fcntl.flock", "fcntl.lockf", "fcntl.fcntl"
 _STARTING = "_thread.start_new_thread", "_thread.start_joinable_thread"
-#: Tessel's own files, whose frames are in every stack. This one would pass for tooling.
-_passed_over = {uninterrupted.__code__.co_filename}
+_passed_over: set[str] = set()  # Tessel's own files, whose frames are in every stack.
 
 
 class How(Enum):
