@@ -18,6 +18,8 @@ read the wrong state, and cannot be rewound. About 190 of the 270 refused cases 
 
 **Wrong guesses.** The script's own connections went unnoticed at first, as the observer counts as paused inside its own hook. The
 test of effects found that. An unfit task's own prints were shown, wrong draws included, so the next go could not match them.
+Blaming only the line that made a copy turned four refusals into wrong answers: with that call in the script, the check that had
+fired no longer applied. Refusals over shared objects and remade handles now blame all lines.
 
 **Cost.** The start twice or more, the blamed lines serial, and their done calls again. One `fstat` for each `open`, and a pass over
 all printed bytes; neither was measured. The hooks miss signals to other processes and libc's `syslog`, which are therefore repeated.

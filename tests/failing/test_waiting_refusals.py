@@ -44,7 +44,9 @@ def test_it_is_shown_and_no_file_has_the_wrong_draw(ending, cluster, tmp_path):
     assert outcome.status == 1 and "out" not in outcome.files
 
 
-@pytest.mark.parametrize("then", ["time.sleep(6)", "os.system('sh -c :')"])
+@pytest.mark.parametrize(
+    "then", ["time.sleep(6)", "time.sleep(6); os.kill(os.getpid(), 2)", "os.system('sh -c :')"]
+)
 def test_a_doubtful_sum_is_never_printed(then, cluster, tmp_path):
     script = f"""
         import os, time
@@ -68,4 +70,7 @@ def test_a_doubtful_sum_is_never_printed(then, cluster, tmp_path):
     """
     write_files(tmp_path, {SCRIPT: script})
     outcome = cluster.runner.run(tmp_path)
-    assert (outcome.status, outcome.stdout) in ((1, ""), (0, "sum 3.0\n")), str(outcome)
+    assert (outcome.status, outcome.stdout) in (
+        (130 if "kill" in then else 1, ""),
+        (0, "sum 3.0\n"),
+    ), str(outcome)

@@ -542,9 +542,51 @@ def test_a_helper_is_not_lost_in_silence_with_its_worker(tmp_path, deed):
         args = deed, late_writes.__name__, *nodes
         outcome = run(cluster.runner, tmp_path / "work", KILLED, args=args)
     notice = r"start \(\S*script.py:\d+\) left saver running, which was lost with its worker"
-    assert len(re.findall(notice, outcome.stderr)) == 1, str(outcome)
-    is_refused = "saver running, which wrote notes" in outcome.stderr
-    assert bool(outcome.status) == is_refused == (deed == "write"), str(outcome)
+    assert (outcome.status, len(re.findall(notice, outcome.stderr))) == (1, 1), str(outcome)
+
+
+def test_a_task_whose_helper_is_lost_runs_in_the_script(cluster, tmp_path):
+    body = """
+        import threading
+
+        def save(script):
+            while os.getpid() != script:
+                time.sleep(0.5)
+            open("notes", "w").close()
+
+        @task
+        def start(script):
+            threading.Thread(target=save, args=[script], daemon=True).start()
+            return os.getpid()
+
+        if (worker := tessel.sync(start(os.getpid()))) != os.getpid():
+            os.kill(worker, 9)
+        while not os.path.exists("notes"):
+            tessel.sync(task(time.sleep)(0.1))
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 0 and "notes" in outcome.files, str(outcome)
+
+
+def test_a_task_whose_thread_never_rests_runs_in_the_script(cluster, tmp_path):
+    body = """
+        import threading
+
+        def sample():
+            while os.getpid() != int(sys.argv[2]):
+                sum(range(10**6))
+
+        @task
+        def start():
+            if stragglers := sys.modules.get(sys.argv[1]):
+                stragglers.LONGEST_JOIN_SECONDS = 1
+            threading.Thread(target=sample).start()
+
+        sys.argv.append(str(os.getpid()))
+        tessel.sync(start())
+    """
+    outcome = run(cluster.runner, tmp_path, body, args=["tessel.worker.stragglers"])
+    assert outcome.status == 0 and "was still running" in outcome.stderr, str(outcome)
 
 
 def write_just_before_the_end(cluster, folder, mode):

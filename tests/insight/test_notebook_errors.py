@@ -20,6 +20,13 @@ def test_a_failed_call_assigns_nothing(notebook):  # noqa: F811
     assert notebook.run("print(result, x, 'new' in globals())").stdout == "8 1 False\n"
 
 
+def test_a_name_whose_last_value_is_gone_can_be_assigned(notebook):  # noqa: F811
+    notebook.run("@task(returns=2)\ndef step(state): return state + 1, 1 / (3 - state)\nstate = 0")
+    notebook.finish(notebook.start("for year in range(6): state, flux = step(state)"))
+    notebook.run("flux = 0")
+    assert notebook.run("print(state, flux)").stdout == "3 0\n"
+
+
 def test_a_refusal_fails_its_own_cell_and_no_other(notebook):  # noqa: F811
     notebook.run("@task\ndef draw(n):\n    np.random.seed(n)\n    return np.random.rand()")
     notebook.run("print(draw(1))")

@@ -131,6 +131,16 @@ def test_a_renamed_notebook_takes_its_job_along(tmp_path):
         assert (tmp_path / "ocean").read_text() == "4\n"
 
 
+def test_a_notebook_renamed_before_its_import_has_a_job_of_its_own(tmp_path):
+    for row in "ocean", "ice":
+        (tmp_path / f"{row}.ipynb").touch()
+        with kernel(tmp_path, JPY_SESSION_NAME=str(tmp_path / "Untitled.ipynb")) as notebook:
+            notebook.run(SETUP)
+            notebook.run(f"with open({row!r}, 'a') as file: print(square(2), file=file)")
+        await_cluster_end()
+        assert (tmp_path / "ocean").read_text() == "4\n"
+
+
 def test_a_notebook_may_change_its_folder_before_its_first_call(tmp_path):
     (tmp_path / "notebooks").mkdir(), (tmp_path / "runs").mkdir()
     with kernel(tmp_path / "notebooks", **NAMED) as notebook:

@@ -269,6 +269,7 @@ def test_a_task_that_handles_its_own_signals_runs_once(cluster, tmp_path):
     assert outcome.status == 0 and outcome.stderr.count("began") == 1, str(outcome)
 
 
+@pytest.mark.usefixtures("one_go")
 def test_an_error_outside_the_tasks_code_cannot_be_skipped(cluster, tmp_path):
     body = """
         @task

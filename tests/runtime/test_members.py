@@ -17,8 +17,9 @@ from tessel.core.step import Outbox
 from tessel.core.writers import Writers
 from tessel.launch import templates
 from tessel.node import memory
-from tessel.node.workers import WorkerPool
+from tessel.node.workers import WorkerPool, _Worker
 from tessel.protocol import template
+from tessel.protocol.files import Late, LateWrite
 from tessel.protocol.heads import Member
 from tessel.protocol.nodes import Extent, Seal
 from tessel.protocol.work import Kind, Setup, Work
@@ -181,3 +182,18 @@ def test_the_pages_of_a_task_and_its_program_are_walked_only_if_they_may_be_too_
 def test_a_braced_member_may_be_silent_for_longer_to_all_of_its_peers():
     with Command([sys.executable, "-c", BRACED_MEMBER]) as member:
         assert member.wait() == 0, str(member)
+
+
+def test_an_idle_worker_with_helpers_ends_only_after_a_last_look(tmp_path):
+    async def dismiss():
+        pool, worker = WorkerPool(session := mock.Mock(), tmp_path), _Worker(0, has_helpers=True)
+        pool._workers[0], pool._idle = worker, [worker]
+        pool.end_idle()
+        assert pool._workers and not pool._idle
+        pool._on_news(worker, late := LateWrite(Late.LOST, 1, b"notes", b"", "saver", 1))
+        pool._on_news(worker, *worker.unsent)
+        assert not pool._workers
+        session.line.send.assert_called_once_with(late)
+        pool.close()
+
+    asyncio.run(dismiss())

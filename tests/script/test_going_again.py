@@ -145,6 +145,14 @@ def test_input_that_was_read_stops_once_and_an_edit_makes_calls_parallel(cluster
     assert (third.status, third.report["executed"]) == (3, 1), str(third)
 
 
+@pytest.mark.parametrize("line", ["os.nice(1)", "os.dup2(os.open(os.devnull, os.O_WRONLY), 1)"])
+def test_a_process_that_cannot_be_put_back_stops_once(cluster, tmp_path, line):
+    text = f"kept = os.dup(1)\n{line}\nn = sync(draw(0))\nos.dup2(kept, 1)\nprint(n, os.nice(0))"
+    expected, first = run_with_oracle(cluster.runner, tmp_path, script(text))
+    assert (first.status, first.stdout) == (1, ""), str(first)
+    assert_same(expected, cluster.runner.run(tmp_path / "work"))
+
+
 EFFECTS = {
     "tcp": (socket.AF_INET, socket.SOCK_STREAM, "connect(ADDRESS)"),
     "unix": (socket.AF_UNIX, socket.SOCK_STREAM, "connect(ADDRESS)"),

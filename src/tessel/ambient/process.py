@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 from numpy._core.printoptions import format_options
 
-from tessel.ambient import limits, patches, signals
+from tessel.ambient import limits, patches, redirection, signals
 from tessel.ambient.tables import Table, Tables, announce
 from tessel.values._guard import Guard
 from tessel.values.modules import is_user_class
@@ -113,6 +113,7 @@ _INTERPRETER: dict[str, tuple[Callable[[], Any], Callable[[Any], Any]]] = {
 #: The names of the first three are in stored reports.
 TABLES = Tables(
     {
+        "redirection": redirection.TABLE,
         "errors": Table(
             "numpy",
             _float_errors,

@@ -17,6 +17,7 @@ from tessel.ambient import (
     logs,
     patches,
     process,
+    redirection,
     standard_input,
     variables,
     warned,
@@ -87,6 +88,7 @@ def current() -> State:
 
 
 def decode(encoded: bytes) -> Contents:
+    redirection.follow(False)
     fills.undo()
     patches.undo()
     variables.undo_unseen()

@@ -60,6 +60,8 @@ class LateWrite(Message):
     attempt: int = 0  #: A number that this attempt's ticket has too.
     #: Of what the attempt left there. 0 if it changed nothing, and None if that says too little.
     digest: int | None = None
+    site: int = 0  #: Of `starter`. The master fills it in.
+    is_users: bool = False  #: The helper runs the user's code or program, and so may owe a file.
 
 
 class LastLook(Message):

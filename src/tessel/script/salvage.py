@@ -94,6 +94,8 @@ class Salvage:
             (data,) = self._link.fetch([replaced[first]], passing=True)
             if not isinstance(data, Report) and data:
                 names[name] = make_future(self._link.put([bytes(data)]))
+            else:  # IPython looks at a name's value even before a line that assigns to it.
+                del names[name]
 
     def _last_made(self, newest: int) -> bytes | None:
         """Return None if the newest was made, or if none is at hand."""

@@ -22,7 +22,7 @@ _OWNERS = (
     *("dataclasses", "os", "sys", "random"),
     *("numpy.random.mtrand", "numpy.ma.core", "scipy.stats.", "xarray.backends.locks"),
 )
-_STREAMS = ("stdout", "stderr", "stdin", "__stdout__", "__stderr__")
+_STREAMS = ("__stdout__", "stdout", "stderr", "stdin", "__stderr__")
 _GENERATOR_MODULES = {"random": "random", "numpy.random.mtrand": "numpy.random"}
 _BUILTIN_TYPES = {value: name for name, value in vars(types).items() if isinstance(value, type)}
 

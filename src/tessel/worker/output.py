@@ -24,6 +24,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, cast
 
+from tessel.ambient import redirection
 from tessel.protocol.peeks import CALL_END, DIRECT, PRINTED
 from tessel.system.memory_files import memory_file
 from tessel.values import hooks, report
@@ -70,6 +71,10 @@ class _Sink(io.RawIOBase):
         return 1
 
 
+def _stream_to(write: Callable[[Any], int]) -> io.TextIOWrapper:
+    return io.TextIOWrapper(_Sink(write), "utf-8", "surrogateescape", write_through=True)
+
+
 class Capture:
     """Takes over standard output, for the life of a worker."""
 
@@ -82,7 +87,9 @@ class Capture:
         self._file = self._taken = 0  # The file behind descriptor 1, and how much of it is sent.
         self._new_file()
         self._flush_c = _libc.fflush
-        self._stream = self._new_stream()
+        self._original = _stream_to(self._write_original)
+        hooks.set_streams = self._set_streams
+        self._set_streams()
         # Workers share a pipe, so each line must be one write, even with PYTHONUNBUFFERED.
         with contextlib.suppress(ValueError):  # An import has detached it.
             cast(Any, sys.__stderr__).reconfigure(line_buffering=True, write_through=False)
@@ -206,15 +213,18 @@ class Capture:
         os.dup2(file, 1)
         self._file, self._taken, self._status = file, 0, os.fstat(file)
 
-    def _new_stream(self) -> io.TextIOWrapper:
-        stream = io.TextIOWrapper(
-            _Sink(self._write), "utf-8", "surrogateescape", write_through=True
-        )
-        sys.stdout = sys.__stdout__ = stream  # type: ignore[misc]
-        return stream
+    def _write_original(self, data: Any) -> int:
+        return os.write(1, data) if redirection.is_on else self._write(data)
+
+    def _set_streams(self) -> None:
+        self._stream = _stream_to(self._write) if redirection.is_on else self._original
+        sys.stdout, sys.__stdout__ = self._stream, self._original  # type: ignore[misc]
 
     def _mend(self) -> None:
         """Undo a task's closing or replacing of `sys.stdout`."""
         if sys.stdout is not None and not getattr(sys.stdout, "closed", False):
             sys.stdout.flush()
-        self._stream = self._new_stream()
+        sys.stdout = self._original  # The task's wrapper may close this as it goes.
+        if self._original.buffer is None or self._original.closed:
+            self._original = _stream_to(self._write_original)
+        self._set_streams()

@@ -12,6 +12,8 @@ _SLEEPS, _POLLS = {
 }.get(os.uname().machine, (set(), {}))
 _LISTENING = {"tcp": (3, "0A", 9), "tcp6": (3, "0A", 9), "unix": (3, "00010000", 6)}
 
+TRACER = "tessel-tracer"
+
 
 def name_of(pid: int) -> str:
     return read(f"/proc/{pid}/comm").strip()

@@ -1,7 +1,7 @@
 #: Hangs, crashes, stopped jobs and slowness
-#: After `state, flux = step(state)` fails in a notebook's loop, `flux` has lost its last value. The one-line cell
-#: `flux = 0` then raises the old error too, and assigns nothing. Use `del flux`.
-#: Shows: FAULT: flux is ValueError.*after an assignment ValueError
+#: After `state, flux = step(state)` fails in a notebook's loop, `flux` has lost its last value, and is undefined.
+#: Put the loop in a `try`.
+#: Shows: FAULT: flux is NameError.*after an assignment 0
 # Control: the loop has a `try`.
 . "$(dirname "$0")/notebook.bash"
 notebook <<'STORY'

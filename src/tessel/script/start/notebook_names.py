@@ -3,6 +3,7 @@
 import functools
 import itertools
 import os
+import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,6 +24,9 @@ def job_name(path: str) -> str:
             embedded.home().mkdir(0o700, parents=True, exist_ok=True)
             note.parent.mkdir(0o700, exist_ok=True)
             note.write_bytes(os.fsencode(name))
+        elif not Path(path).exists() and any(Path(path).parent.glob("*.ipynb")):
+            # It has been renamed, and the next notebook may have its name. Restarts keep the file.
+            name += "".join(f" ({Path(word).stem})" for word in sys.argv if word.endswith(".json"))
     return name
 
 
