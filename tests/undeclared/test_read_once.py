@@ -115,6 +115,7 @@ def test_a_matplotlibrc_changes_between_runs(top, cluster, tmp_path):
 
 
 @pytest.mark.parametrize("library", ["global", "closure", "compiled"])
+@pytest.mark.usefixtures("one_go")
 def test_a_change_that_the_library_would_miss_is_refused(library, cluster, tmp_path):
     source = MEMBER + ENSEMBLE + 'Path("settings").write_text("2")\n' + ENSEMBLE
     write_files(tmp_path, files_of(library, source))
@@ -142,6 +143,7 @@ def test_an_edit_of_one_members_input_runs_only_that_member(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("variable", ["PYTHONPATH", "UNUSED"])
+@pytest.mark.usefixtures("one_go")
 def test_the_scripts_own_import_is_not_taken_from_another_run(variable, cluster, tmp_path):
     write_files(tmp_path, files_of("import", AT_THE_TOP + ENSEMBLE))
     how = {"options": ["--reuse"], "env": {variable: f"{tmp_path}/site-packages"}}
