@@ -222,11 +222,12 @@ def test_draw_goes_on_from_a_seeding_that_was_not_foreseen(library, body, ending
         first = tessel.task(draw)(1)
         print({ending}, first)
     """
-    expected, stopped = run_with_oracle(EMBEDDED, tmp_path, {SCRIPT: script})
-    again = EMBEDDED.run(tmp_path / "work")
+    expected, actual = run_with_oracle(EMBEDDED, tmp_path, {SCRIPT: script})
 
-    assert stopped.stdout == "" and (SCRIPT, 6) in lines_named(stopped.stderr), str(stopped)
-    assert_same(expected, again)
+    assert "starts again" in actual.stderr and (SCRIPT, 6) in lines_named(actual.stderr), str(
+        actual
+    )
+    assert_same(expected, actual)
 
 
 @pytest.mark.parametrize("method", ["fill", "compute", "slide", "choose", "append", "register"])
