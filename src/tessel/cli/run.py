@@ -63,7 +63,7 @@ def _with_kept_paths(words: list[str]) -> list[str]:
     option("--keep-path", dest="kept_paths", action="append", default=[], type=Path, help=SUPPRESS),
     flag("--undo", "resume from the job's first files, and save your changes that are in the way"),
     flag("--reuse", "keep the results, and skip the calls that an earlier such run has done"),
-    flag("--dry-run", "change nothing, and say which calls would run, and why"),
+    flag("--dry-run", "say which calls would run, and why; the script runs, and is then undone"),
     option(
         "--old-results",
         choices=["take", "redo"],
