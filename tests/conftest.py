@@ -1,6 +1,9 @@
 import contextlib
 import os
 import stat
+import subprocess
+import sys
+from importlib.util import find_spec
 
 import hypothesis
 import pytest
@@ -17,6 +20,12 @@ _SHARED = "shared-"  # How the folders of fixtures that outlast a module begin.
 
 # The same examples in every run, however busy the machine is.
 hypothesis.settings.load_profile("ci")
+
+
+def pytest_sessionstart(session):
+    """A run that makes Matplotlib's list of fonts cannot start again."""
+    if not hasattr(session.config, "workerinput") and find_spec("matplotlib"):
+        subprocess.run([sys.executable, "-c", "import matplotlib.font_manager"], check=True)
 
 
 def pytest_addoption(parser):

@@ -6,7 +6,8 @@
 
 **Cause.** IPython looks at the value of a lone line's first word, which was the failed future.
 
-**Fix.** A name whose earlier value has been freed is deleted. That value is still lost: to keep it, every result of a loop would
+**Fix.** The targets of an unpacked call are now found behind the gate's hook.
+A name whose earlier value has been freed is deleted. That value is still lost: to keep it, every result of a loop would
 have to be stored until the cell ends.
 
 **Cost.** None is known.

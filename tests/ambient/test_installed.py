@@ -210,7 +210,6 @@ def test_same_command_waits_for_a_task_that_changed_a_setting(site, tmp_path):
         ("torch", "bool(member and torch.manual_seed(member)), torch.rand(2).tolist()", "draw()"),
     ],
 )
-@pytest.mark.usefixtures("one_go")
 def test_draw_goes_on_from_a_seeding_that_was_not_foreseen(library, body, ending, site, tmp_path):
     if library == "torch" and importlib.util.find_spec(library) is None:
         pytest.skip("torch is not installed")

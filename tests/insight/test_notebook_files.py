@@ -134,7 +134,8 @@ def test_a_renamed_notebook_takes_its_job_along(tmp_path):
 def test_a_notebook_renamed_before_its_import_has_a_job_of_its_own(tmp_path):
     for row in "ocean", "ice":
         (tmp_path / f"{row}.ipynb").touch()
-        with kernel(tmp_path, JPY_SESSION_NAME=str(tmp_path / "Untitled.ipynb")) as notebook:
+        name = str(tmp_path / "Untitled.ipynb")
+        with kernel(tmp_path, connection=f"{row[0]}.json", JPY_SESSION_NAME=name) as notebook:
             notebook.run(SETUP)
             notebook.run(f"with open({row!r}, 'a') as file: print(square(2), file=file)")
         await_cluster_end()

@@ -71,11 +71,11 @@ class Notebook:
 
 
 @contextlib.contextmanager
-def kernel(folder, log=None, **variables):
+def kernel(folder, log=None, connection="k.json", **variables):
     # A kernel that sees this variable leaves descriptors 1 and 2 alone, unlike a user's.
     env = {name: value for name, value in os.environ.items() if name != "PYTEST_CURRENT_TEST"}
     env |= {"IPYTHONDIR": str(folder / "ipython"), **variables}
-    manager = KernelManager(transport="ipc", connection_file=str(folder / "k.json"))
+    manager = KernelManager(transport="ipc", connection_file=str(folder / connection))
     manager.start_kernel(cwd=str(folder), env=env, stdout=log, stderr=log)
     client = manager.client()
     try:

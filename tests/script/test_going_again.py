@@ -1,6 +1,8 @@
 """A correct script whose calls cannot run apart finishes in one command, or stops safely."""
 
+import os
 import socket
+import subprocess
 import textwrap
 from pathlib import Path
 
@@ -151,6 +153,57 @@ def test_a_process_that_cannot_be_put_back_stops_once(cluster, tmp_path, line):
     expected, first = run_with_oracle(cluster.runner, tmp_path, script(text))
     assert (first.status, first.stdout) == (1, ""), str(first)
     assert_same(expected, cluster.runner.run(tmp_path / "work"))
+
+
+def test_an_earlier_commands_results_are_not_made_anew_unasked(cluster, tmp_path):
+    text = """
+        member = task(lambda n: next(NUMBERS) if n else time.time())
+        for n in range(2):
+            print(sync(member(n)), file=sys.stderr)
+            assert os.path.exists("go")
+    """
+    write_files(tmp_path, script(text))
+    assert "AssertionError" in cluster.runner.run(tmp_path).stderr
+    (tmp_path / "go").touch()
+    second = cluster.runner.run(tmp_path)
+    assert second.status == 1 and "made anew" in second.stderr, str(second)
+    assert cluster.runner.run(tmp_path).status == 0
+
+
+def test_a_change_in_a_cache_folder_is_not_repeated(cluster, tmp_path):
+    text = 'print(1, file=open(os.path.expanduser("~/.cache/rows"), "a"), flush=True)\ndraw(0)'
+    write_files(tmp_path / "work", script(text) | {"../.cache/rows": ""})
+    outcome = cluster.runner.run(
+        tmp_path / "work", env={"HOME": str(tmp_path), "XDG_CACHE_HOME": ""}
+    )
+    assert (outcome.status, (tmp_path / ".cache/rows").read_text()) == (1, "1\n"), str(outcome)
+
+
+@pytest.mark.parametrize("name", [SCRIPT, "settings"])
+def test_an_edit_during_the_run_is_not_taken_up(cluster, tmp_path, name):
+    text = """
+        print(len(open("settings").read(1)), flush=True)
+        while os.path.exists("/proc/" + sys.argv[1]):
+            time.sleep(0.01)
+        draw(0)
+    """
+    write_files(tmp_path, script(text) | {"settings": "1"})
+    with Command(["sleep", "inf"]) as gate, cluster.runner.start(tmp_path, args=[gate.pid]) as run:
+        run.wait_for(lambda: run.stdout, "the start")
+        (tmp_path / name).write_text((tmp_path / name).read_text() + "\n")
+        gate.kill()
+        gate.wait()
+        outcome = run.finish()
+    assert outcome.status == 1 and f"{name} changed during" in outcome.stderr, str(outcome)
+
+
+def test_typed_input_is_not_read_anew(cluster, tmp_path):
+    write_files(tmp_path, script("sys.stdin.buffer.read()\ndraw(0)"))
+    keyboard, terminal = os.openpty()
+    with open(keyboard, "wb", buffering=0) as keys, open(terminal) as stdin:
+        keys.write(b"first\n\x04second\n\x04")
+        run = subprocess.run([*cluster.runner.words, SCRIPT], cwd=tmp_path, stdin=stdin)
+    assert run.returncode == 1
 
 
 EFFECTS = {

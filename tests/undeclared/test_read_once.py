@@ -115,12 +115,12 @@ def test_a_matplotlibrc_changes_between_runs(top, cluster, tmp_path):
 
 
 @pytest.mark.parametrize("library", ["global", "closure", "compiled"])
-@pytest.mark.usefixtures("one_go")
 def test_a_change_that_the_library_would_miss_is_refused(library, cluster, tmp_path):
     source = MEMBER + ENSEMBLE + 'Path("settings").write_text("2")\n' + ENSEMBLE
     write_files(tmp_path, files_of(library, source))
     outcome = cluster.runner.run(tmp_path)
-    assert outcome.stdout == "{'1'}\n" and "reads settings only once" in outcome.stderr, outcome
+    assert (outcome.status, outcome.stdout) == (0, "{'1'}\n" * 2), outcome
+    assert "reads settings only once" in outcome.stderr, outcome
 
 
 @pytest.mark.parametrize("library", READERS)

@@ -36,6 +36,10 @@ def _targets(code: CodeType, offset: int) -> list[str]:
     stores = "STORE_GLOBAL", *["STORE_NAME"] * (code.co_name == "<module>")
     skipped = "CALL", "UNPACK_SEQUENCE", "EXTENDED_ARG"
     later = [each for each in dis.get_instructions(code) if each.offset > offset]
+    later = later[later[0].opname == "CALL" :]
+    is_look_up = later[0].opname == "BINARY_SUBSCR" or later[0].argrepr == "[]"
+    if is_look_up and later[1].opname == "UNPACK_SEQUENCE":  # The gate's, of what is unpacked.
+        del later[0]
     steps = (each for each in later if each.opname not in skipped)
     return [each.argval for each in itertools.takewhile(lambda e: e.opname in stores, steps)]
 
