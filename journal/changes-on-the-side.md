@@ -38,7 +38,7 @@ condition, and workers give the functions cold code after each task, so that eac
 ## What it cannot tell
 
 - A reader that ran only before the call counts too. So does one inside a routine that overwrites the place (`script_shares_scratch_with_tasks`).
-- Compiled code's read of a private global is seen only by trials. So is a read by a call that also stores there, or
+- A read by compiled code or a computed name is seen only by trials (`hidden_read_of_setting_is_missed`, which 0.4.0 refused). So is a read by a call that also stores there, or
   that began in another worker before the change was known.
 
 ## The same test for private state: a failed attempt

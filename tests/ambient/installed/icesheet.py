@@ -93,3 +93,7 @@ class Core:
 
     def __reduce__(self):
         return Core, ()
+
+
+def option(name):
+    return globals()[f"_{name}"]

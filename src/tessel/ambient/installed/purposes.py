@@ -221,7 +221,7 @@ def only_makes(code: types.CodeType, name: str) -> bool:
     uses = [use for use in uses if use.endswith("GLOBAL")] or uses
     loads = [use for use in uses if use.endswith(("GLOBAL", "ATTR", "DEREF")) and "LOAD" in use]
     if len(loads) + uses.count("LOAD_METHOD") <= sum(store.is_inside for store in stores):
-        return True
+        return "globals" not in code.co_names
     if not stores:
         return False
     if not any(store.is_given or store.is_derived for store in stores):

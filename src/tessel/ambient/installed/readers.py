@@ -152,7 +152,10 @@ def _find_users(place: Place, function_count: int) -> dict[FunctionType, set[str
     for function in (each for each in whole if type(each) is FunctionType):
         for code in _codes_in(function):
             is_named = name in code.co_names or name in code.co_freevars
-            if is_named and (not place.is_global or _uses_global(code, function, place)):
+            if place.is_global:
+                is_computed = function.__globals__ is module and "globals" in code.co_names
+                is_named = is_computed or (is_named and _uses_global(code, function, place))
+            if is_named:
                 found.setdefault(function, set()).add(code.co_qualname)
     return found
 
