@@ -87,7 +87,7 @@ def folders_kept_only_after_a_failure(tmp_path_factory, request, private_environ
 
 
 def _empty(folder):
-    for path in folder.iterdir():
+    for path in folder.glob("*"):  # A job that is ending may have removed it.
         with contextlib.suppress(OSError):  # A process that is ending may still write there.
             tree.remove(str(path))
 
