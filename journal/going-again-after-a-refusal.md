@@ -23,3 +23,6 @@ fired no longer applied. Refusals over shared objects and remade handles now bla
 
 **Cost.** The start twice or more, the blamed lines serial, and their done calls again. One `fstat` for each `open`, and a pass over
 all printed bytes; neither was measured. The hooks miss signals to other processes and libc's `syslog`, which are therefore repeated.
+
+**Done calls.** A blamed line's calls cannot be skipped in the script, since later ones need the state that they leave there. So a run
+that has skipped an earlier command's calls stops first. Within one command they run again, and only standard output is compared.

@@ -1,6 +1,6 @@
 # Going again repeated or lost things
 
-**Found by** a model-run tester (`restart_keeps_redirection`, `restart_loses_typed_input`, `restart_redraws_done_results`,
+**Found by** a model-run tester (`restart_keeps_redirection`, `restart_repeats_spooled_request`, `restart_loses_typed_input`, `restart_redraws_done_results`,
 `restart_repeats_writes_in_cache`, `restart_runs_edited_script`).
 
 **How it showed.** A run that started again printed to a redirection of the first go, read the terminal anew, redrew an earlier
@@ -10,7 +10,7 @@ reading its file later than line by line, since only the later line had gone to 
 **Cause.** The conditions for going again left those out.
 
 **Fix.** Each stops the run. The terminal is watched with inotify. A library that reads a file once blames all lines. A new file
-that a stranger has taken away counts as an effect only if the run has noticed that.
+that a stranger has taken away counts as an effect. One that a stranger has only read cannot be told.
 
 **Cost.** A resumed job stops once for an unfit call. So does a run that fills a library's cache on disk.
 

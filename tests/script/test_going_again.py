@@ -37,6 +37,11 @@ RIGHT = {
         subprocess.run(["true"])
         with open("rows", "a") as rows:
             rows.write("one\\n")
+        Path("gone").touch(), os.remove("gone"), tempfile.TemporaryDirectory().cleanup()
+        @task
+        def save(out: WriteFile):
+            Path(out).write_text("saved")
+        save("first"), os.rename("first", "second"), save("third"), os.remove("third")
         field = np.memmap("field", "f8", "w+", shape=4)
         field += 1
         print([sync(draw(n)) for n in range(3)], field, flush=True)
@@ -195,6 +200,25 @@ def test_an_edit_during_the_run_is_not_taken_up(cluster, tmp_path, name):
         gate.wait()
         outcome = run.finish()
     assert outcome.status == 1 and f"{name} changed during" in outcome.stderr, str(outcome)
+
+
+def test_a_file_that_another_process_has_taken_is_not_made_again(cluster, tmp_path):
+    text = """
+        Path("draft").write_text("order")
+        os.rename("draft", "old/request")
+        print("sent", flush=True)
+        while os.path.exists("/proc/" + sys.argv[1]):
+            time.sleep(0.01)
+        draw(0)
+    """
+    write_files(tmp_path, script(text) | {"old/other": ""})
+    with Command(["sleep", "inf"]) as gate, cluster.runner.start(tmp_path, args=[gate.pid]) as run:
+        run.wait_for(lambda: run.stdout, "the request")
+        (request := tmp_path / "old/request").unlink()
+        gate.kill()
+        gate.wait()
+        outcome = run.finish()
+    assert outcome.status == 1 and not request.exists(), str(outcome)
 
 
 def test_typed_input_is_not_read_anew(cluster, tmp_path):
