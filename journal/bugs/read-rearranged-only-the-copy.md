@@ -15,3 +15,10 @@ same, and a wrong guess is `Unfit`. An object that is still a future is not foll
 **Cost.** One wait for each task whose object is used again. The script repeats the sort or the load.
 
 **Test.** Five cases in `tests/libraries/cases/traces.txt`, and `test_a_tasks_load_reaches_the_script`, which needs Dask.
+
+**A regression.** A model-run tester showed that an ensemble of two solvers, of which only the second sorts, was then run again
+serially (`two_solvers_start_again`, `filled_in_some_calls_starts_again`). Calls that have missed a change now pass if each makes it
+too, or if it is a fill value or a variable's chunks (`load_by_variable_starts_again`).
+A task that gets the same object again is presumed to leave it alone, and a sync gives what is known (`view_of_matrix_misses_sort`).
+What such a call computes first can differ: `call_misses_unforeseen_sort`. The test is
+`later-calls-all-sort-a-matrix`.

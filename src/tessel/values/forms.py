@@ -24,6 +24,7 @@ class Family(NamedTuple):
     give: Callable[[Any, int], object]
     cure: str
     hint: str = ""  #: Without this in the user's code, a change is too unlikely to wait for.
+    is_strict: bool = True  #: If not, a call that has missed a change is let pass.
 
 
 def _form_of_matrix(matrix: Any) -> int:
@@ -50,6 +51,7 @@ _VARIABLES = Family(
     lambda variable, _: variable.load(),
     "Call load() on it",
     ".load()",
+    is_strict=False,  # A call gets all of a dataset's variables, and may use only one.
 )
 _TABLES = Family(
     ("_df", "_s"),
@@ -63,6 +65,7 @@ _MASKED = Family(
     lambda array: FIRST if array.dtype.kind in "biu" and array._fill_value is None else LAST,
     lambda array, _: array.fill_value,
     "Set its fill_value",
+    is_strict=False,
 )
 
 

@@ -1,8 +1,8 @@
 """Giving the script's objects the forms in which reading tasks leave them; see `values.forms`.
 
 That is put off until an object is next used, by the script or by a call. If the reading call has
-not ended by then, it is presumed to do as its task last did, and a wrong guess is `Unfit`. Only a
-task's first such call is waited for.
+not ended by then, it is presumed to do as its task last did. Only a task's first such call is
+waited for. A wrong guess is `Unfit`, unless only calls have missed a change, and each makes it too.
 """
 
 import os
@@ -19,14 +19,26 @@ from tessel.values.errors import Unfit
 from tessel.values.modules import is_user_class
 
 
+class _Chain:
+    """Calls that have got one object in a row, with no use by the script between them."""
+
+    def __init__(self) -> None:
+        self.form = forms.FIRST  #: The highest that any has told.
+        self.given = forms.LAST  #: The one that the object had at its next use, if that has come.
+        self.tasks: set[object] = set()
+
+
 class _Reading:
     """One call's use of one object, which it does not keep alive."""
 
     def __init__(self, value: Any, ticket: int, site: Site, place: int, mark: object) -> None:
         self.ticket, self.site, self.cls, self.mark = ticket, site, type(value), mark
-        self.role = getattr(site.function, "__code__", site), self.cls, place
+        self.task = getattr(site.function, "__code__", site)
+        #: None if the task has had this object before, and is presumed to have left it alone.
+        self.role: object = self.task, self.cls, place
         self.before = forms.of(value)
         self.after: int | None = None  #: As the call has told, or as has been presumed.
+        self.chain = _Chain()
 
 
 class Forms:
@@ -34,7 +46,9 @@ class Forms:
         self._link, self._refuse, self._lock = link, refuse, threading.RLock()
         self._latest: dict[int, _Reading] = {}  # By the object's id, until it is next used.
         self._untold: dict[int, dict[int, _Reading]] = {}  # By ticket, and the object's number.
-        self._habits: dict[object, int] = {}  # By role, the form that it was last given.
+        self._habits: dict[object, int] = {None: forms.FIRST}  # By role, its last new form.
+        self._changed: list[weakref.ref[Any]] = []  # Since the last sync.
+        self._resent: dict[int, _Chain] = {}  # By id, for the call that is being made.
         self._process = os.getpid()
         hooks.catch_up_forms = self._catch_up
 
@@ -42,9 +56,13 @@ class Forms:
         for place, number in enumerate(forms.unsettled(objects, written)):
             value = objects[number]
             reading = _Reading(value, ticket, site, place, self._mark_of(value))
+            reading.chain = self._resent.get(id(value), reading.chain)
+            reading.role = None if reading.task in reading.chain.tasks else reading.role
+            reading.chain.tasks.add(reading.task)
             self._latest[id(value)] = self._untold.setdefault(ticket, {})[number] = reading
             for name in forms.family(reading.cls).attributes:
                 _Watch.install(reading.cls, name)
+        self._resent.clear()
 
     def hear(self, ticket: int, left: dict[int, int]) -> None:
         """Take the forms in which a call has left its objects, by number."""
@@ -52,20 +70,36 @@ class Forms:
             form = left.get(number, each.before)
             with self._lock:
                 presumed, each.after = each.after, form
-                self._habits[each.role] = form if form > each.before else forms.FIRST
-            if presumed not in (None, form):
+                self._habits[each.role] = form if each.role and form > each.before else forms.FIRST
+                if form > each.before and type(each.mark) is weakref.ref:
+                    self._changed.append(each.mark)
+                missed = each.chain.form if forms.family(each.cls).is_strict else forms.FIRST
+                is_wrong = not max(missed, presumed or forms.FIRST) <= form <= each.chain.given
+                each.chain.form = max(each.chain.form, form)
+            if is_wrong:
                 problem = (
                     f"only some calls of {each.site.name} rearrange a {each.cls.__name__} that"
                     f" they read. {forms.family(each.cls).cure} before the call"
                 )
                 self._refuse(Unfit(problem, [each.site.number]), each.site.number)
 
-    def _catch_up(self, objects: Sequence[Any]) -> bool:
+    def after_sync(self) -> None:
+        """The script may have an object's arrays by themselves, where no watch sees their use."""
+        while self._changed:
+            self._catch_up([self._changed.pop()()])
+
+    def _catch_up(self, used: Sequence[Any], read: Sequence[Any] = ()) -> bool:
         if not self._latest or _audit.depth_of(None) or compare.is_under_way.get():
             return False
-        return any([self._give_form(each) for each in objects if id(each) in self._latest])  # noqa: C419
+        changes = [
+            self._give_form(each, is_read=objects is read)
+            for objects in (used, read)
+            for each in objects
+            if id(each) in self._latest
+        ]
+        return any(changes)
 
-    def _give_form(self, value: Any) -> bool:
+    def _give_form(self, value: Any, *, is_read: bool) -> bool:
         reading = self._latest.pop(id(value), None)
         if reading is None or (type(reading.mark) is list and reading.mark != self._mark_of(value)):
             return False
@@ -75,10 +109,14 @@ class Forms:
         with self._lock:
             if reading.after is None and self._link.settled <= reading.ticket:
                 reading.after = max(reading.before, self._habits.get(reading.role, forms.FIRST))
-        if reading.after is None or reading.after == reading.before:
-            return False
-        forms.family(reading.cls).give(value, reading.after)
-        return True
+            form = max(reading.before, reading.after or forms.FIRST, reading.chain.form)
+            if is_read and form == reading.before:
+                self._resent[id(value)] = reading.chain
+            else:
+                reading.chain.given = form
+        if form > reading.before:
+            forms.family(reading.cls).give(value, form)
+        return form > reading.before
 
     def _mark_of(self, value: Any) -> object:
         """Return what tells an object from a later one at its address."""
