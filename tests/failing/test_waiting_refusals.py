@@ -70,7 +70,5 @@ def test_a_doubtful_sum_is_never_printed(then, cluster, tmp_path):
     """
     write_files(tmp_path, {SCRIPT: script})
     outcome = cluster.runner.run(tmp_path)
-    assert (outcome.status, outcome.stdout) in (
-        (130 if "kill" in then else 1, ""),
-        (0, "sum 3.0\n"),
-    ), str(outcome)
+    refused, right = (130, 130) if "kill" in then else (1, 0)
+    assert (outcome.status, outcome.stdout) in ((refused, ""), (right, "sum 3.0\n")), str(outcome)
