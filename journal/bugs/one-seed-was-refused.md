@@ -11,6 +11,8 @@
 script. The line stays there if either drew. We first read the text for that, which missed lambdas, cells and prompts. Workers
 still refuse a draw that was not foreseen.
 
+`--check` no longer reports such draws.
+
 **Cost.** Such lines are serial, as one stream must be. A task that names a draw and never makes it, or seeds through a library,
 has two calls in the script.
 

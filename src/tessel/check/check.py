@@ -13,7 +13,6 @@ from typing import Any
 
 import numpy as np
 
-from tessel.ambient.generators import GENERATORS
 from tessel.check.blank_reads import BlankReads
 from tessel.check.check_files import FileCheck, paths_in
 from tessel.check.findings import Findings
@@ -135,7 +134,6 @@ class Checker(Sequential):
             passed[use.key] = for_each_written(given[use.key], use.mode, use.depth, stand_in)
         checks: list[Callable[[], object]] = []
         checks += watch_reads(task, shape, given, [item for item, *_ in written])
-        checks.append(self._watch_generators())
         result = None
         with self._files.watching(task.name, [(u.mode, given[u.key]) for u in shape.paths]):
             try:
@@ -157,21 +155,6 @@ class Checker(Sequential):
             except (TaskMisuse, CannotTravel) as misuse:
                 self._findings.fault(f"{task.name}: {misuse}")
         return result
-
-    def _watch_generators(self) -> Callable[[], None]:
-        seeded = [generator for generator in GENERATORS if generator.seeded]
-        for generator in seeded:
-            generator.mark()
-
-        def check() -> None:
-            for generator in seeded:
-                if generator.drew_first or (generator.moved() and not generator.reseeded):
-                    raise TaskMisuse(
-                        f"it draws from the global generator of {generator.name}, which was seeded"
-                        " outside it. Pass it a seed or a generator of its own"
-                    )
-
-        return check
 
 
 def _blanks(shape: Shape, given: dict[Any, Any]) -> list[np.ndarray]:
