@@ -9,4 +9,7 @@
 **Fix.** The proof compares where a task stores an object that it can still name with where it updates. If those may
 meet: the call runs as `ReadWrite`, so such calls run one after another.
 
+At first any two keys could meet, which made `acc[name] = x; acc["sum"] += x` serial. Now only keys with the same text do, and for
+others the replay checks, and raises `Unfit`.
+
 **Test.** The case of that name in `tests/conformance/cases/accumulate.txt`.

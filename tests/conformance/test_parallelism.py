@@ -266,6 +266,10 @@ SCRIPTS = {
         assert sync(total) == [0, 1]
     """,
     "accumulate-in-every-plain-way": """
+        import contextlib
+        @contextlib.contextmanager
+        def timer():
+            yield
         def timed(function):
             @functools.wraps(function)
             def wrapper(*args, **kwargs):
@@ -293,9 +297,14 @@ SCRIPTS = {
                 return error
             with open(os.devnull) as file:
                 table["sum"][n] += len(file.read())
-            rows = table["rows"]
-            rows.append([n])
-            counts.update(str(n))
+            rows, sums = table["rows"], table["sum"]
+            def finish():
+                rows.append([n])
+            with timer():
+                sums += n
+                table[f"member {n}"] = n
+                finish()
+            counts.update([n])
             counts[n, "a"] += 1
             statistics.count += 1
             statistics.names.append(n)

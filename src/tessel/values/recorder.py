@@ -46,6 +46,8 @@ _LOOKS = """bool len iter reversed contains repr str format int float complex in
 _HANDLE, _VALUE = range(2)  # An operand is an atom, or a tuple that starts with one of these.
 USUAL_ERRORS: Any = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
 _BY_IDENTITY: Any = object.__hash__
+#: In place of a form: the replay must see that the task updates none of its own operands.
+WATCHED = "watched"
 _SELECTING = "getattr", "getitem"
 _GOING_THROUGH = "extend", "update", "subtract", "iadd", "ior"
 _LOOKING_UP = "getitem", "setdefault", "update", "subtract"
@@ -258,6 +260,9 @@ class Handle:
 
 
 def start(form: str = "") -> Handle:
+    if form == repr(WATCHED):
+        (recording := Recording())._steps.append((WATCHED, [], {}))
+        return Handle(recording, 0)
     return Handle(Recording(_maker_of_shadows(form)() if form else None), 0)
 
 
@@ -391,6 +396,7 @@ class _Replay:
         self._handles, self._log = [target], log
         self._steps = _all_steps(log)
         self._slots: dict[int | None, Any] = {}
+        self._operands: set[int] = set()  # The ids of what those hold.
         self._unseen: set[int] = set()  # Slots of borrowed operands that are still to come.
         self._copies: dict[int, tuple[Any, object]] = {}
 
@@ -416,6 +422,8 @@ class _Replay:
                 )
                 before = _encoded(given[1:]) if is_users else None
                 self._handles.append(OPERATIONS[name](*given, **named))
+                if steps[0][0] == WATCHED and name in ("getitem", "getattr", "call"):
+                    self._refuse_operand(self._handles[-1])
                 if is_users and _encoded(given[1:]) != before:
                     raise _too_late(type(given[0]), f"__{name}__")
         may_reach_any = any(map(_has_code.__getitem__, map(type, self._handles)))
@@ -435,10 +443,18 @@ class _Replay:
             data = data_of(operand, self._log)
         group = codec.decode(data, known if any(item is not None for item in known) else ())
         self._slots.update(zip(slots, group, strict=True))
+        self._operands.update(id(self._slots[slot]) for slot in slots if slot is not None)
         for slot in self._unseen.intersection(slots) if self._unseen else ():
             self._copies[slot] = self._slots[slot], outline(self._slots[slot])
             self._unseen.remove(slot)
         return group[0]
+
+    def _refuse_operand(self, part: object) -> None:
+        if id(part) in self._operands:
+            raise unfit(
+                "the task stores an object in an Accumulate argument, and then updates it there."
+                " Finish the object first, or declare the argument ReadWrite"
+            )
 
     def _updates_an_array(self) -> bool:
         name, operands, _ = self._steps[len(self._handles) - 1]
@@ -506,6 +522,7 @@ OPERATIONS: dict[str, Callable[..., Any]] = {
     "call": operator.call,
     "seterr": np.seterr,
     "refresh": lambda value: None,
+    WATCHED: lambda: None,
 }
 for _name in _IN_PLACE:
     OPERATIONS[f"i{_name}"] = getattr(operator, f"i{_name}")

@@ -7,7 +7,7 @@ only a wait. What also depends on the call's values is left to `accumulators`.
 
 import ast
 import contextlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,7 +15,7 @@ import numpy as np
 from tessel.usercode.declared.proofs import Key, Premises, Uses, has_star
 from tessel.usercode.gating import sources
 from tessel.usercode.gating.path_flow import verb, words
-from tessel.values.modules import is_user_class
+from tessel.usercode.gating.syntax import walk
 from tessel.values.recorder import METHODS
 from tessel.values.reducers import is_compiled_function
 
@@ -28,13 +28,14 @@ _MOST_STEPS = 16  # Of a path, and of calls inside calls.
 class Step(NamedTuple):
     is_field: bool
     key: Any = ...  #: The dots, unless it is a constant.
+    text: str = ""  #: Of any other key.
 
     def may_be(self, other: "Step") -> bool:
         return self.key == other.key or not (type(self.key) is type(other.key) is str)
 
 
 Path = tuple[Step, ...]  #: From the accumulator to a part of it.
-ANY = Step(False)
+ANY, _LISTED = Step(False), Step(False, ..., "any position")
 
 
 class Update(NamedTuple):
@@ -52,15 +53,24 @@ class Proof(Premises):
         self.updates: set[Update] = set()
         self.places: set[Path] = set()  #: The parts that it assigns to.
         self.kept: set[Path] = set()  #: Where it may store an object that the task still has.
+        self.made: set[Path] = set()  #: And where one that it has not.
         self.keys: set[str] = set()  #: The variables that are keys of parts which it updates.
         self.is_guarded = False  #: Whether the task may catch the error of an update.
         self.is_strict = False  #: Whether it may turn NumPy's warnings into errors.
         uses = _Uses.of(self, function, key, given)
         self.conclude(uses is not None and uses.follow((), 0) is not None)
         #: Whether it may update an object that it has stored. Its own name for that would miss it.
-        self.reaches_operand = any(
-            len(kept) <= len(path) and all(map(Step.may_be, kept, path))
-            for kept in self.kept
+        self.may_reach_operand = self._updates_in(self.kept, Step.may_be)
+        #: Whether that is likely, or a replay could not tell it from a harmless update.
+        self.reaches_operand = self.may_reach_operand and (
+            self._updates_in(self.kept, lambda kept, step: kept in (step, _LISTED))
+            or self._updates_in(self.made, Step.may_be)
+        )
+
+    def _updates_in(self, places: set[Path], is_same: Callable[[Step, Step], bool]) -> bool:
+        return any(
+            len(place) <= len(path) and all(map(is_same, place, path))
+            for place in places
             for path, _ in self.updates
         )
 
@@ -95,10 +105,16 @@ class _Uses(Uses[Proof]):
                 return len(path) <= proof.depth
             case ast.Assign([target]):
                 return self._bind(target, path)
+            case ast.Tuple(items) if targets := self._unpacked_into(parent):
+                return self._bind(targets[items.index(node)], path)  # type: ignore[arg-type]
             case ast.Subscript(whole, key) if whole is node:
                 if not isinstance(self._parents[parent], ast.Assign) or _is_read(parent):
                     proof.keys.update(_variables(key))
-                step = Step(False, key.value) if isinstance(key, ast.Constant) else ANY
+                step = (
+                    Step(False, key.value)
+                    if isinstance(key, ast.Constant)
+                    else Step(False, ..., ast.unparse(key))
+                )
                 return self._adds(parent, (*path, step))
             case ast.Return() if self._level and self._scope_of(parent) is self._text:
                 self._returned.add(path)
@@ -112,6 +128,12 @@ class _Uses(Uses[Proof]):
         return (
             self._is_result(node) or self._is_output(node, path) or self._is_handed_on(node, path)
         )
+
+    def _unpacked_into(self, values: ast.Tuple) -> list[ast.expr]:
+        match self._parents[values]:
+            case ast.Assign([ast.Tuple(targets)]) if len(targets) == len(values.elts):
+                return [] if has_star(targets + values.elts) else targets
+        return []
 
     def _is_target(self, node: ast.AST, path: Path) -> bool:
         statement, is_name = self._parents[node], isinstance(node, ast.Name)
@@ -143,7 +165,8 @@ class _Uses(Uses[Proof]):
         if name == "setdefault":
             self._note(call, path, name, ANY, operands[1:])
             return self._adds(call, (*path, ANY))
-        self._note(call, path, name, ANY, operands)
+        is_listing = name in ("append", "appendleft", "extend", "insert")
+        self._note(call, path, name, _LISTED if is_listing else ANY, operands)
         return name in METHODS and isinstance(self._parents[call], ast.Expr)
 
     def _is_output(self, node: ast.AST, path: Path) -> bool:
@@ -210,6 +233,8 @@ class _Uses(Uses[Proof]):
         proof.updates.add(Update(path, method))
         if not all(map(self._is_new, operands)):
             proof.kept.add((*path, at))
+        elif not all(isinstance(each, ast.Constant) for each in operands):
+            proof.made.add((*path, at))
         proof.is_guarded |= self._is_guarded(node)
 
     def _is_new(self, node: ast.AST | None) -> bool:
@@ -222,13 +247,20 @@ class _Uses(Uses[Proof]):
                 return self._is_one_of(callee, (*_MAKERS, *empty))
         return isinstance(node, ast.Constant | ast.JoinedStr)
 
-    def _is_guarded(self, node: ast.AST) -> bool:
+    def _is_guarded(self, node: ast.AST, is_inner_call: bool = False) -> bool:
         while (parent := self._parents[node]) is not self._text:
             match parent:
                 case ast.Try() | ast.TryStar() if parent.handlers and node in parent.body:
                     return True
                 case ast.With(items) if not all(self._passes_errors(i.context_expr) for i in items):
                     return True
+                case ast.FunctionDef(name, decorator_list=[]) if not is_inner_call:
+                    return isinstance(self._parents[parent], ast.ClassDef) or any(
+                        getattr(self._parents[use], "func", None) is not use
+                        or self._is_guarded(use, is_inner_call=True)
+                        for use in self._nodes
+                        if getattr(use, "id", None) == name
+                    )
                 case ast.FunctionDef() | ast.AsyncFunctionDef():  # Anything may call it.
                     return True
             node = parent
@@ -239,13 +271,24 @@ class _Uses(Uses[Proof]):
             return False
         if (maker := self._value(manager.func)) is None:
             return verb(manager.func).startswith("open")
-        code = getattr(getattr(maker, "__wrapped__", maker), "__code__", None)
-        is_users = (
-            is_user_class(maker)
-            if isinstance(maker, type)
-            else code and sources.is_users(code.co_filename)
+        if maker is contextlib.suppress or maker is contextlib.ExitStack:
+            return False
+        is_class = isinstance(maker, type)
+        code = getattr(
+            getattr(maker, "__exit__" if is_class else "__wrapped__", maker), "__code__", None
         )
-        return not is_users and maker not in (contextlib.suppress, contextlib.ExitStack)
+        if not (code and sources.is_users(code.co_filename)):
+            return True
+        nodes = walk(text) if (text := sources.definition_of(code)) else []
+        if is_class:  # It must neither look at the error nor swallow it.
+            results = (each.value for each in nodes if isinstance(each, ast.Return) and each.value)
+            given = {each.arg for each in nodes if isinstance(each, ast.arg)} - {"self"}
+            is_blind = given.isdisjoint(getattr(each, "id", "") for each in nodes)
+            return bool(nodes) and is_blind and {*map(ast.unparse, results)} <= {"False", "None"}
+        has_guards = any(
+            isinstance(each, ast.ExceptHandler | ast.With | ast.Return) for each in nodes
+        )
+        return any(isinstance(each, ast.Yield) for each in nodes) and not has_guards
 
 
 def _is_read(node: ast.Subscript) -> bool:
