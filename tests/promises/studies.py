@@ -53,9 +53,10 @@ class Study(Story):
 
     def start(self, *options):
         self._report.unlink(missing_ok=True)
-        self.desk.options = [f"--report={self._report}", *options]
+        is_dry = "--dry-run" in options
+        self.desk.options = options if is_dry else [f"--report={self._report}", *options]
         super().start(oracle=False)
-        self.run |= {"oracle": self._oracle, "dry": "--dry-run" in options}
+        self.run |= {"oracle": self._oracle, "dry": is_dry}
 
     def reach_share(self, share):
         size = share * len(self._oracle["stdout"])

@@ -31,7 +31,9 @@ RERUN_FAULTS = {
     "places": "log_in_again change_variable use_two_folders reuse_finished_job",
     "lone head": "old_lone_head_disk wipe_lone_head lose_records_under_load",
     "ends": "interrupt_at_end kill_at_end interrupt_embedded_at_end kill_embedded_at_end",
+    "studies": "fail_study stop_study",
 }
+LOCAL_FAULTS = "kill_worker kill_node pause_node kill_script kill_master move_script"
 LIMIT_FAULTS = "limit_open_files flip_bit_in_marks limit_store_size flood_standard_error"
 POWER_FAULTS = "cut_script_power cut_all_power lose_script_machine"
 
@@ -44,6 +46,10 @@ def test_the_promises_hold_while_scripts_heads_and_links_fail(tmp_path):
     if get_etcd() is None:
         pytest.skip("etcd is not installed, and could not be fetched")
     check(tmp_path, f"{OTHER_FAULTS} {NETWORK_FAULTS}", "--heads", 3)
+
+
+def test_the_promises_hold_with_undeclared_files_and_local_disks(tmp_path):
+    check(tmp_path, LOCAL_FAULTS, "--heads", 1, "--undeclared", "--local")
 
 
 @pytest.mark.parametrize("kind", RERUN_FAULTS)
