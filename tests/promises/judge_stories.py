@@ -95,7 +95,7 @@ def nothing_lost(story):
                 one for one in left.items() if not _was_made_again(one[0], run, originals)
             ]
             for path, text in [*originals.items(), *only_copies]:
-                if text not in run["kept"]:
+                if text not in run["kept"] and not path.startswith(MARKER):  # That is Tessel's.
                     yield f"run {number} stopped, and {text!r} of {path} is nowhere"
 
 
