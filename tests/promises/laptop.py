@@ -1,14 +1,15 @@
 """Cuts the power of one machine that runs a script on an embedded cluster, often as the job ends.
 
 Each job adds a block of random lines to a file. A run that is cut off just as it ends may have
-finished its job, so the next may add another block. But no block may be partial, and no line that
-any run has printed may be missing.
+finished its job, and the next must then say so. There is one whole block for each finished job,
+and no line that any run has printed may be missing.
 """
 
 import argparse
 import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -48,24 +49,31 @@ class Laptop:
         write_durably(self._work / "rounds.py", (SCRIPTS / "rounds.py").read_bytes())
         write_durably(self._work / "notes.txt", b"")
         subprocess.run(["sync", "--file-system", self._disk], check=True)
-        printed, finished, may_have_finished = set(), 0, 0
+        printed, finished, status = set(), 0, None
         for is_last in [False] * runs + [True]:
+            was_cut = status == -signal.SIGKILL
             status, lines = self._run(None if is_last else draw)
+            if status > 0:
+                told = (self._folder / "err").read_text().rpartition("== a run")[2]
+                assert was_cut and "was stopped as it ended" in told, "It stopped by itself"
+                finished += 1
+                status, lines = self._run(None, TESSEL_RESUME="fresh")
+                assert status == 0, "It stopped again"
             drive.cut_power(draw)
             printed.update(lines)
             finished += status == 0
-            may_have_finished += len(lines) == LINES
             if status == 0:
-                self._check(printed, lines, range(finished, may_have_finished + 1))
+                self._check(printed, lines, finished)
 
-    def _run(self, draw):
+    def _run(self, draw, **env):
+        env |= {"TESSEL_HOME": f"{self._disk}/home", "TESSEL_SLOTS": "2"}
         out, err = self._folder / "out", self._folder / "err"
         with open(out, "w") as stdout, open(err, "a") as stderr:
             print("== a run", file=stderr, flush=True)
             script = subprocess.Popen(
                 [*self._prefix, sys.executable, "rounds.py"],
                 cwd=self._work,
-                env=os.environ | {"TESSEL_HOME": f"{self._disk}/home", "TESSEL_SLOTS": "2"},
+                env=os.environ | env,
                 stdout=stdout,
                 stderr=stderr,
             )
@@ -79,10 +87,10 @@ class Laptop:
             time.sleep(draw.uniform(0.1, 1) if line == 0 else 0.3 * draw.random() ** 3)
         halt(lambda: self._network.processes([self._address]))
         await_recovery(lambda: script.poll() is not None, "the script to end")
-        assert script.returncode in (0, -9), f"It stopped by itself: {err.read_text()[-3000:]}"
+        assert script.returncode in (0, 1, -9), f"It stopped by itself: {err.read_text()[-3000:]}"
         return script.returncode, out.read_text().split("\n")[:-1]
 
-    def _check(self, printed, last_block, possible_blocks):
+    def _check(self, printed, last_block, finished):
         files = {
             str(path.relative_to(self._work)): path.read_text() if path.exists() else "a dead link"
             for path in self._work.rglob("*")
@@ -91,7 +99,7 @@ class Laptop:
         notes = files.pop("notes.txt").splitlines()
         blocks = len(notes) // LINES
         assert [line[0] for line in notes] == list("0123") * blocks, f"Torn blocks: {notes}"
-        assert blocks in possible_blocks, f"{blocks} blocks, not {possible_blocks}"
+        assert blocks == finished, f"{blocks} blocks, not {finished}"
         assert printed <= set(notes), f"Printed, and then lost: {printed - set(notes)}"
         assert notes[-LINES:] == last_block, f"{notes} does not end with {last_block}"
         names = "copy{}.txt", "folder{}/copy.txt"

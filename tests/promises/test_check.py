@@ -227,7 +227,7 @@ DOCTORS = {
     "stale input": ("fresh_inputs", edit("attempt", "mark", lambda t: f"1{t}", run=1)),
     "mixed attempts": ("one_attempt", mix_attempts),
     "resume differs": ("one_attempt", REDRAW),
-    "empty head, other values": ("one_attempt", after_lost_records(REDRAW)),
+    "empty head, other values": ("one_attempt", after_lost_records(mix_attempts)),
     "empty head, done task runs again": ("no_rerun", after_lost_records(run_done_task_again)),
     "empty head, nothing skipped": ("resume_skips", after_lost_records(SKIP_NOTHING)),
     "empty head, another refusal": ("progress", after_lost_records(stop_last_run("tessel: no"))),

@@ -349,6 +349,16 @@ def test_outputs_that_made_room_come_back_if_the_run_is_withdrawn(project):
     assert all(project.read(name) == name * 4 * MEGABYTE for name in "abcdef")
 
 
+def test_a_clean_finish_outlasts_a_power_cut(disk, project):
+    project.write("open('rows', 'a').write('+')", rows="0")
+    subprocess.run(["sync", "-f", disk.top], check=True)
+    project.run()
+    with disk.power_cut():
+        pass
+    project.run()
+    assert project.read("rows") == "0++"
+
+
 def test_recorded_programs_go_first(project):
     project.write(
         f"""

@@ -19,11 +19,21 @@ static struct {
     int line[2];
 } given;
 
+static void sync_folder(const char *path) {
+    int folder = RAW(openat, AT_FDCWD, path, O_RDONLY | O_DIRECTORY);
+    if (folder >= 0) {
+        RAW(fsync, folder);
+        RAW(close, folder);
+    }
+}
+
 /* With the job's store and the folder of stores, if that leaves them empty. */
-static void remove_note(char *path) {
+static void remove_note(char *path, bool durably) {
     RAW(unlinkat, AT_FDCWD, path, 0);
     for (int level = 0; level < 2; level++) {
         *strrchr(path, '/') = 0;
+        if (durably && level == 0)
+            sync_folder(path);
         RAW(unlinkat, AT_FDCWD, path, AT_REMOVEDIR);
     }
 }
@@ -39,7 +49,7 @@ static int witness(void *unused) {
            news.si_code == CLD_TRAPPED)
         RAW(ptrace, PTRACE_CONT, given.script, 0, news.si_status >> 8 ? 0 : news.si_status);
     if (news.si_code == CLD_EXITED)
-        remove_note(given.note);
+        remove_note(given.note, true);
     return 0;
 }
 
@@ -57,6 +67,6 @@ void tessel_log_remove_after_exit(char *note) {
     }
     if (!has_witness) {
         fflush_unlocked(stdout); /* Its reader may take any time. */
-        remove_note(note);
+        remove_note(note, false); /* A sync would leave more time for a kill. */
     }
 }
