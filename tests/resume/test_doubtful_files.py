@@ -6,8 +6,9 @@ import subprocess
 
 import pytest
 
+from tessel.undo.jobs import Index
 from tests.support.scripts import SCRIPT, write_files
-from tests.support.stores import await_seals
+from tests.support.stores import await_seals, stores_of
 
 #: With `../stop`, it is killed while `slow` runs.
 HEAD = """
@@ -78,10 +79,17 @@ def test_a_kept_link_keeps_its_folder(stop, cluster, tmp_path):
     assert (work / "link/rows").read_text() == "xx"
 
 
-def test_a_table_in_a_folder_that_is_named_as_the_cache_is_undone(stop, cluster, tmp_path):
+@pytest.mark.parametrize(
+    "append",
+    [
+        'with open("../scratch/rows", "a") as rows: rows.write("x")',
+        'tessel.sync(tessel.task(os.system)("printf x >> ../scratch/rows"))',
+    ],
+)
+def test_a_table_in_a_folder_that_is_named_as_the_cache_is_undone(append, stop, cluster, tmp_path):
     write_files(tmp_path, {"scratch/rows": ""})
     env = {"XDG_CACHE_HOME": str(tmp_path / "scratch")}
-    work = stop('with open("../scratch/rows", "a") as rows: rows.write("x")', env=env)
+    work = stop(append, env=env)
     assert cluster.runner.run(work, env=env).status == 0
     assert (tmp_path / "scratch/rows").read_text() == "x"
 
@@ -143,3 +151,15 @@ def test_a_program_that_asks_for_the_free_room_runs_again(stop, cluster):
     first = (work / "../told").read_text()
     assert cluster.runner.run(work).status == 0
     assert (work / "../told").read_text() != first
+
+
+def test_keep_asks_about_an_undeclared_output_after_a_lost_machine(stop, cluster):
+    work = stop('tessel.sync(tessel.task(os.system)("echo whole > out"))')
+    await_seals(work)
+    (store,) = stores_of(work)
+    index = Index.load(str(store))
+    index.runs[0].cache = "another boot"
+    index.save()
+    (store / "run-0/seal").unlink()
+    outcome = cluster.runner.run(work, options=["--keep"])
+    assert "out may be incomplete" in outcome.stderr, str(outcome)

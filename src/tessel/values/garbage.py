@@ -35,3 +35,17 @@ def confirmed(question: Callable[[], T]) -> T:
     finally:
         if may_collect:
             gc.enable()
+
+
+class Uncollected:
+    """No collection starts by itself in this context: a finalizer would find objects half renamed.
+
+    It must leave no frame on the stack, since looks at files below one of `values` are not noted.
+    """
+
+    def __enter__(self) -> None:
+        self._threshold = gc.get_threshold()[0]
+        gc.set_threshold(0)
+
+    def __exit__(self, *_: object) -> None:
+        gc.set_threshold(self._threshold)
