@@ -22,7 +22,10 @@ Blaming only the line that made a copy turned four refusals into wrong answers: 
 fired no longer applied. Refusals over shared objects and remade handles now blame all lines.
 
 **Cost.** The start twice or more, the blamed lines serial, and their done calls again. One `fstat` for each `open`, and a pass over
-all printed bytes; neither was measured. The hooks miss signals to other processes and libc's `syslog`, which are therefore repeated.
+all printed bytes; neither was measured. Each name that is made in a run's own folder costs three more system calls.
+
+**Later.** Signals to strangers, `syslog` and files that are taken from a run's own folders were repeated, and now count as effects.
+Only a value that cannot travel still sends one line to the script. Every other refusal sends all, since it may concern shared state.
 
 **Done calls.** A blamed line's calls cannot be skipped in the script, since later ones need the state that they leave there. So a run
 that has skipped an earlier command's calls stops first. Within one command they run again, and only standard output is compared.

@@ -547,11 +547,14 @@ def test_a_helper_is_not_lost_in_silence_with_its_worker(tmp_path, deed):
 
 def test_a_task_whose_helper_is_lost_runs_in_the_script(cluster, tmp_path):
     body = """
-        import threading
+        import ctypes, threading
 
         def save(script):
             while os.getpid() != script:
                 time.sleep(0.5)
+                if sys.modules[sys.argv[1]].LATE_WRITES._has_users:
+                    time.sleep(0.5)
+                    ctypes.CDLL(None)["raise"](9)
             open("notes", "w").close()
 
         @task
@@ -559,12 +562,11 @@ def test_a_task_whose_helper_is_lost_runs_in_the_script(cluster, tmp_path):
             threading.Thread(target=save, args=[script], daemon=True).start()
             return os.getpid()
 
-        if (worker := tessel.sync(start(os.getpid()))) != os.getpid():
-            os.kill(worker, 9)
+        tessel.sync(start(os.getpid()))
         while not os.path.exists("notes"):
             tessel.sync(task(time.sleep)(0.1))
     """
-    outcome = run(cluster.runner, tmp_path, body)
+    outcome = run(cluster.runner, tmp_path, body, args=[late_writes.__name__])
     assert outcome.status == 0 and "notes" in outcome.files, str(outcome)
 
 

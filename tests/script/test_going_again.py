@@ -221,6 +221,12 @@ def test_a_file_that_another_process_has_taken_is_not_made_again(cluster, tmp_pa
     assert outcome.status == 1 and not request.exists(), str(outcome)
 
 
+def test_the_system_log_counts_as_an_effect(cluster, tmp_path):
+    text = "import syslog\nsyslog.setlogmask(1)\nsyslog.syslog('masked, so not sent')\ndraw(0)"
+    write_files(tmp_path, script(text))
+    assert "cannot start again" in cluster.runner.run(tmp_path).stderr
+
+
 def test_typed_input_is_not_read_anew(cluster, tmp_path):
     write_files(tmp_path, script("sys.stdin.buffer.read()\ndraw(0)"))
     keyboard, terminal = os.openpty()

@@ -100,6 +100,7 @@ static int note_if_member(const struct dirent64 *entry, void *context) {
 
 int kill(pid_t process, int signal) {
     int error = errno;
+    check_signal(process, signal);
     if (is_outside_signal(signal) && is_viewing()) {
         if (process > 0)
             note_target(process, signal);
@@ -111,6 +112,7 @@ int kill(pid_t process, int signal) {
 }
 
 int sigqueue(pid_t process, int signal, const union sigval value) {
+    check_signal(process, signal);
     if (is_outside_signal(signal) && is_viewing())
         note_target(process, signal);
     return NEXT(sigqueue)(process, signal, value);

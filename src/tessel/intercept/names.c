@@ -191,6 +191,8 @@ static void keep_name(Call *call, const Site *site, bool is_removal) {
         call->dropped = inode_of(&site->self);
     if (is_removal)
         return vacate(call, site);
+    if (site->is_tracked && is_own_folder(&site->folder))
+        list_new_name(site->path);
     call->taken = name_of(site);
     call->taken->holder = 0;
     call->taken->is_awaited = !exists(site);

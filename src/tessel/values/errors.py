@@ -34,6 +34,7 @@ class Unfit(TaskMisuse):
     `sites` are the numbers of their sites. A task's failure blames its own. With none, it is all.
     """
 
+    is_of_a_value = False  #: One that did not travel. Any other may concern all lines' state.
     is_noted = False  #: Whether a note makes the next run wait for those calls, which is enough.
 
     def __init__(self, message: str, sites: Iterable[int] = ()) -> None:
@@ -55,6 +56,13 @@ def misuse(message: str, kind: type[TaskMisuse] = TaskMisuse) -> TaskMisuse:
 def unfit(message: str) -> BaseException:
     """The same for a task that has kept to its declaration, or for the script."""
     return met(misuse(message, Unfit))
+
+
+def unsent(message: str) -> BaseException:
+    """The same for the use of a value that has not travelled."""
+    (error := Unfit(message)).is_of_a_value = True
+    raised.append(error)
+    return met(error)
 
 
 def met(error: TaskMisuse | CannotTravel) -> BaseException:

@@ -9,7 +9,7 @@ from typing import Any
 from tessel.values import definitions
 from tessel.values._guard import Guard
 from tessel.values.catalog import Namespace, catalog
-from tessel.values.errors import unfit
+from tessel.values.errors import unsent
 
 Place = tuple[Any, str]  #: Owner and name.
 _MADE_WHEN_ASKED = definitions.ANNOTATIONS, definitions.ANNOTATE
@@ -55,7 +55,7 @@ class Stranded:
         object.__setattr__(self, "message", message)
 
     def __getattribute__(self, *_: Any, **__: Any) -> Any:
-        raise unfit(object.__getattribute__(self, "message"))
+        raise unsent(object.__getattribute__(self, "message"))
 
 
 _USES = "setattr call bool len iter next contains getitem setitem enter exit repr eq"

@@ -33,6 +33,7 @@ def as_fatal(error: BaseException) -> Unfit:
         " command meets it again, call the function without @task"
     )
     fatal.add_note("".join(traceback.format_exception(error)).rstrip())
+    fatal.is_of_a_value = True
     return fatal
 
 

@@ -1,8 +1,5 @@
-#: Wrong answers
-#: A run that starts again makes a file anew that another program has read, or has taken from a folder that the run made.
-#: So a request in it is sent twice. Pass the folder to `tessel.untracked`.
-#: Shows: FAULT: exit 0, 2 requests
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+# A run does not start again if a file has been taken from a folder that it made.
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER
 cat > job.py <<'P'
 import os, sys, time, tessel
 os.mkdir("spool")
@@ -16,4 +13,4 @@ mkdir taken; sleep 600 & gate=$!; started+=($gate)
 await spool/request; mv spool/request taken
 kill $gate; wait $gate; wait $script; status=$?
 count=$(find spool taken -name request | wc -l)
-[ "$count" = 1 ]; verdict $? "exit $status, $count requests; line by line: 1"
+[ "$count" = 1 ]; verdict $? "status $status, $count requests; line by line: 1"
