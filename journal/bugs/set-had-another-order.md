@@ -20,7 +20,7 @@ asserted the old rule, and now expects exactly the call with a set to run again.
 
 **Since then,** a call that only reads a larger set of objects runs in the script.
 
-Plain `python` has a random seed if the script imports its own modules before Tessel, so an unedited resume there runs calls with sets
-again. `test_same_command_skips_what_was_done` showed that, and now uses sets of one item in that way. Leaving the order out of the
-fingerprint would have kept those calls, but then the resumed script pairs old results with a new order. Nothing tells `sorted(names)`
-from a loop whose order matters.
+**A regression.** A notebook has a random seed, and so has plain `python` if the script imports its own modules before Tessel. An unedited
+resume there ran all calls with sets again, as `test_same_command_skips_what_was_done` and a model-run tester showed. Nothing tells
+`sorted(names)` from a loop whose order matters. So such a script sends no order, and the wrong answer stays listed for it as
+`set_loses_order_under_random_seed`.

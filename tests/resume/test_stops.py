@@ -10,9 +10,6 @@ from tests.support.scripts import EMBEDDED, PYTHON, SCRIPT
 @pytest.mark.parametrize("way", ["cluster", "embedded", "python"])
 def test_same_command_skips_what_was_done(way, how, cluster, tmp_path):
     job = Job(tmp_path, {"cluster": cluster.runner, "embedded": EMBEDDED, "python": PYTHON}[way])
-    if way == "python":  # Its hash seed is random, so a larger set would be another argument.
-        job.edit(SCRIPT, '{"co2", "ch4", "n2o", "o3"}', '{"co2"}')
-        job.edit(SCRIPT, '{"a", "b", "c", "d", "e"}', '{"a"}')
     job.stop_part_way(how)
     outcome, ran = job.finish()
     assert not ran

@@ -8,7 +8,12 @@ import sys
 import pandas as pd
 import pytest
 
-from tessel.values import codec
+from tessel.values import codec, sets
+
+
+@pytest.fixture(autouse=True)
+def fixed_seed(monkeypatch):
+    monkeypatch.setattr(sets, "has_fixed_seed", True)
 
 
 @pytest.mark.parametrize("others", [[], [None, ..., ("a", 1), *map(str, range(99))]])

@@ -6,6 +6,7 @@ another hash seed. Those are *laid out* in a new table that has the same order.
 """
 
 import marshal
+import os
 import sys
 from collections.abc import Iterator
 from numbers import Number
@@ -14,6 +15,8 @@ from typing import Any
 
 from tessel.values._sets import arrange, finger_of, slots_of
 
+#: If not, a set's order would make each call that gets it a new one to a resumed run.
+has_fixed_seed = not sys.flags.hash_randomization or os.environ.get("PYTHONHASHSEED", "").isdigit()
 _FREE, _EMPTIED = -1, -2
 _RUN, _PERTURB_SHIFT = 10, 5  # How Python searches a table: it tries a run of slots, and jumps.
 _MOST_LAID_OUT = 128  # Such a table grows as the square of its items.

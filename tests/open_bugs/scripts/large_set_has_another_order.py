@@ -1,6 +1,5 @@
 #: Wrong answers
-#: A set of over 128 objects that a task writes or returns changes its order, as does any of over 128 strings in a
-#: notebook. Sort it.
+#: A set of over 128 objects that a task writes or returns changes its order. Sort it.
 #: Shows: another stdout: exit status 0
 """A task returns a set, and a list in that set's order. It passes with 128 stations."""
 
