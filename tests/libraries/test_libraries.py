@@ -1,5 +1,6 @@
 """Real libraries, unmodified, as task arguments and as readers and writers of files."""
 
+from importlib.util import find_spec
 from pathlib import Path
 
 import pytest
@@ -10,8 +11,9 @@ from tests.support.scripts import SCRIPT
 
 @pytest.mark.parametrize(("case", "way"), runs_of(Path(__file__).with_name("cases")))
 def test_script_matches_the_oracle(case, way, tmp_path, request):
-    if "networkx" in case.files[SCRIPT]:
-        pytest.importorskip("networkx")
+    for library in "mpmath", "networkx", "sympy", "torch":  # From `scripts/install-large`.
+        if library in case.files[SCRIPT] and not find_spec(library):
+            pytest.skip(f"{library} is not installed")
     check_case(case, way, tmp_path, request)
 
 

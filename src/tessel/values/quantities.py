@@ -97,7 +97,10 @@ def _settings_of(registry: Any) -> tuple[Settings, Settings]:
 
 
 def _make(name: Name, kind: str, *arguments: Any) -> Any:
-    return getattr(_sent[name[0]] if name[0] < len(_sent) else _twin(name), kind)(*arguments)
+    registry = _sent[name[0]] if name[0] < len(_sent) else _twin(name)
+    for unit in arguments[-1]:
+        registry.get_name(unit)  # That adds it, if it has a prefix.
+    return getattr(registry, kind)(*arguments)
 
 
 @functools.cache
