@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.open_bugs.test_open_bugs import compare_with_oracle
+from tests.open_bugs.test_open_bugs import compare_with_oracle, no_process_left
 from tests.support.cases import STARTS_AGAIN, with_imports
-from tests.support.commands import Command, wait_until
+from tests.support.commands import TESSEL, Command, wait_until
 from tests.support.scripts import PYTHON, SCRIPT, assert_same, run_with_oracle, write_files
 
 TASKS = """
@@ -304,3 +304,13 @@ ONCE_REFUSED = sorted(Path(__file__).with_name("unfit").glob("*.py"))
 @pytest.mark.parametrize("file", ONCE_REFUSED, ids=lambda file: file.stem)
 def test_a_script_that_cannot_run_apart_is_right(file, tmp_path):
     assert not (fault := compare_with_oracle(file, tmp_path, {"TESSEL_SLOTS": "4"})), fault
+
+
+MUST_STOP = sorted(Path(__file__).with_name("unfit").glob("*.sh"))
+
+
+@pytest.mark.parametrize("file", MUST_STOP, ids=lambda file: file.stem)
+def test_nothing_is_repeated_or_taken_up(file, tmp_path):
+    settings = {"TMPDIR": str(tmp_path), "TESSEL_SLOTS": "2"}
+    with no_process_left(), Command(["bash", file, TESSEL], env=settings) as command:
+        assert command.wait() == 0, str(command)

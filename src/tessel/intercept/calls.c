@@ -129,6 +129,7 @@ static FILE *open_stream(const char *path, const char *mode, FILE *old) {
                  : -1,
              openat, AT_FDCWD, place.path, flags);
     saw_opening(&place, stream ? 0 : -1);
+    check_for_pipe(stream ? stream->_fileno : -1, path);
     if (!stream)
         check_path(place.path);
     else if (flags & O_ACCMODE)

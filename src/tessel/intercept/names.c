@@ -192,7 +192,7 @@ static void keep_name(Call *call, const Site *site, bool is_removal) {
     if (is_removal)
         return vacate(call, site);
     if (site->is_tracked && is_own_folder(&site->folder))
-        list_new_name(site->path);
+        list_name(site->path);
     call->taken = name_of(site);
     call->taken->holder = 0;
     call->taken->is_awaited = !exists(site);

@@ -287,6 +287,8 @@ static long birth_of(const char *path) {
 
 /* Before a call that may change what is at a site. If that is untracked, no undo will reach it. */
 void note_untracked_change(const Site *site) {
+    if (!site->is_tracked && own_looks && !is_ignored(site->path))
+        list_name(site->path); /* It may be a task's change. */
     if (site->is_tracked || own_looks || is_ignored(site->path))
         return;
     if (head->rehearser && site->self.stx_mode && site->self.stx_size &&
