@@ -224,6 +224,29 @@ def test_a_program_that_is_killed_again_and_again_is_never_believed(limit, clust
     assert outcome.stdout == "again\n", str(outcome)
 
 
+def test_a_program_may_ask_to_end_with_its_thread(cluster, tmp_path):
+    body = """
+        import subprocess
+        from concurrent.futures import ThreadPoolExecutor
+
+        def start():
+            words = "setpriv", "--pdeathsig", "TERM", "sh", "-c", "echo; exec sleep 600"
+            monitor = subprocess.Popen(words, stdout=subprocess.PIPE)
+            monitor.stdout.readline()
+            return monitor
+
+        @task
+        def simulate():
+            with ThreadPoolExecutor() as pool:
+                monitor = pool.submit(start).result()
+            return monitor.stdout.read()
+
+        print(tessel.sync(simulate()))
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "b''\n", str(outcome)
+
+
 def test_a_program_may_end_by_its_limit_or_its_terminal(cluster, tmp_path):
     body = """
         import pty, signal

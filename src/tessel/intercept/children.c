@@ -37,10 +37,10 @@ static void note_end(pid_t child, int signal) {
     errno = error;
 }
 
-/* An orphan may have asked for its signal, at its parent's end. */
-void tessel_view_note_unwaited(pid_t child, int signal, int is_orphan) {
+/* It may have asked for its signal, at the end of the thread that started it. */
+void tessel_view_note_unwaited(pid_t child, int signal) {
     if (is_outside_signal(signal) && !was_sent(child, signal)) {
-        add_state(is_orphan ? MAY_SIGNAL : 0);
+        add_state(MAY_SIGNAL);
         note_lost(signal);
     }
 }

@@ -35,14 +35,14 @@ class Unwaited:
         self._known: set[int] = set()  # An earlier task may have ended these itself.
 
     def note(self) -> None:
-        own = _zombies(children_of("self"))
-        orphans = _zombies([*filter(_is_in_our_group, children_of(os.getppid()))])
+        orphans = filter(_is_in_our_group, children_of(os.getppid()))
+        ends = _zombies([*children_of("self"), *orphans])
         for line in read(str(self._words)).splitlines():
             pid, number = map(int, line.split())
-            orphans[pid] = number
-        for pid, number in (ends := own | orphans).items():
+            ends[pid] = number
+        for pid, number in ends.items():
             if pid not in self._known:
-                self._table.note_unwaited(pid, number, pid in orphans)
+                self._table.note_unwaited(pid, number)
         self._known = set(ends)
 
 

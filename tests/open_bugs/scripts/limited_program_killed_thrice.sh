@@ -1,5 +1,5 @@
 #: Wrong answers
-#: A task's program is killed from outside three times running, and the task has a static program, a terminal or a limit on CPU time.
+#: A task's program is killed from outside three times running, and nothing waits for it, or the task has a static program, a terminal or a limit on CPU time.
 #: The third attempt's outcome stands, since those can send such signals too. Let the task raise if its program fails, and do not catch that.
 #: Shows: FAULT: exit 0, and the model's status was '-9'
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; mkdir work; cd work
