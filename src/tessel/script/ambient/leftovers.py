@@ -14,7 +14,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from tessel.ambient import data, guest, state
+from tessel.ambient import data, state
 from tessel.ambient.installed import packages, places, readers, settings
 from tessel.client.link import Link
 from tessel.script.ambient.figures import Submit
@@ -64,7 +64,6 @@ class Leftovers:
             return submit
         self._foreseen[site.number] = changes = sight.changes
         wanted = {each.watch for each in changes} - {""}
-        wanted.update(guest.LIBRARY + package for package in self._noted(site))
         if not state.watched.issuperset(wanted):
             state.watched.update(wanted)
             hooks.state_changed()
@@ -217,13 +216,14 @@ class Leftovers:
     def _object_to_read(self, key: str, function: str, reader: str) -> None:
         if found := self._unread.pop(key, None):
             place, text, site = found
-            changed = [place, *(each for each, _, its in self._unread.values() if its == site)]
-            self._refuse(
-                f"a task leaves the setting {text} changed, and {reader} reads it, in"
-                f" {function}. {_FIX}",
-                site,
-                *{each.module.partition(".")[0] for each in changed},
+            # To wait would not do, since a done call has not told what it left.
+            package = place.module.partition(".")[0]
+            self._notes[home_note(self._sites.by_number[site])] = package.encode()
+            problem = (
+                f"a task leaves the setting {text} changed, and {reader} reads it, in {function}."
+                f" {_FIX}. Or run the same command again, and that task will run in the script"
             )
+            self._output.object_once(Unfit(problem, [site]), site)
 
     def _hear(self, take_on: Callable[[], None], names: list[str]) -> None:
         others = self._others(names)
@@ -246,14 +246,8 @@ class Leftovers:
                 self._refuse(f"{problem}. Call the library's function by its own name", site)
             draws.after_call(package, site)
 
-    def _noted(self, site: Site) -> list[str]:
-        has_note = self._link.has_earlier_note(key := _wait_note(site))
-        return self._link.ready().notes[key].decode().split()[1:] if has_note else []
-
-    def _refuse(self, problem: str, site: int, *changed: str) -> None:
-        """The next run takes on what the site's calls leave in the `changed` packages."""
-        words = "1", *self._noted(self._sites.by_number[site]), *changed
-        self._notes[_wait_note(self._sites.by_number[site])] = " ".join(words).encode()
+    def _refuse(self, problem: str, site: int) -> None:
+        self._notes[_wait_note(self._sites.by_number[site])] = b"1"
         again = "Or run the same command again, and that task's calls will wait"
         (error := Unfit(f"{problem}. {again}", [site])).is_noted = True
         self._output.object_once(error, site)
