@@ -6,6 +6,8 @@
 - **Fix.** The files' times already travel beside a call, and in no fingerprint. They now come in the order of the script's
   listing. The worker writes that down, and `intercept/orders.c` arranges those names among the places that they have. So a node
   whose disk has the script's order keeps it for new names too.
+- **A wrong turn.** A model-run tester's `paired_listings_differ` zipped the listings of the script's folder and a task's, which
+  then had two kinds of order. So a call that also has a folder of tasks' outputs gets the script's order for none.
 - **Cost.** One more listing of each folder whenever the script's has changed, and a sort for each listing in a task. It was not
   timed.
 - **Test.** `tests/files/test_listing_order.py`.

@@ -5,7 +5,8 @@
 - **Cause.** A task's rename of an undeclared file reached the script as a removal and a new file.
 - **Fix.** The view notes by inode which private file stands for which of the script's, and the write says so. The script keeps
   such a file under a spare name, and then puts it in the copy's place.
-- **Cost.** Only for files with several names.
+- **Cost.** Only for files with several names, or that the script has open. Its later rows were lost, as a model-run tester's
+  `rename_loses_scripts_later_rows` showed.
 - **Test.** `tests/files/cases/twins.txt`.
-- **Left.** A rename to a declared path, and a task that also moves something to an untracked folder, where the inode could be
+- **Left.** `declared_rename_splits_hard_link`, a rename to a declared path, and a task that also moves something to an untracked folder, where the inode could be
   freed unseen.

@@ -22,9 +22,22 @@ for folder in "days", "days/10", "days/1", "days/1-2", "days/1/2":
     os.mkdir(folder)
     for name in "qazwsxedcrfv":
         open(f"{folder}/{name}", "w").close()
-calls = (read, "days"), (update, "days"), (update, "days"), (read, "days/1")
+calls = (read, "days"), (read, "days/1"), (update, "days")
 wanted = [names(folder) for _, folder in calls]
 assert tessel.sync([function(folder) for function, folder in calls]) == wanted
+
+def fill(folder: tessel.WriteDir):
+    os.mkdir(folder)
+    for name in "qazwsxedcrfv":
+        open(f"{folder}/{name}", "w").close()
+
+@tessel.task
+def are_paired(one: tessel.ReadDir, other: tessel.ReadDir):
+    return os.listdir(one) == os.listdir(other)
+
+fill("observed")
+tessel.task(fill)("simulated")
+assert are_paired("observed", "simulated")
 """
 
 

@@ -67,10 +67,9 @@ void switch_to_copy(const Place *file, const char *copy, bool is_update) {
 /* One of the script's files is now at this real path. See `Write.moved_from`. */
 void note_renamed(const Place *file, const char *path) {
     struct stat status;
-    bool may_have_links = file->side == DISK ? file->status.st_nlink > 1
-                                             : (file->flags & (GIVEN | DECLARED)) == GIVEN &&
-                                                   !has_event(UNLINKED, file->name);
-    if (S_ISREG(file->status.st_mode) && may_have_links && status_of(path, &status)) {
+    bool is_given = (file->flags & (GIVEN | DECLARED)) == GIVEN && !has_event(UNLINKED, file->name);
+    bool is_scripts = file->side == DISK || is_given;
+    if (S_ISREG(file->status.st_mode) && is_scripts && status_of(path, &status)) {
         keep_status(RENAMED, &status, &file->status);
         add_state(HAS_ORIGINALS);
     }

@@ -1,6 +1,6 @@
 #: Wrong answers
 #: In a task, an unsorted `os.listdir` or `glob` may give files that were not on the script's disk at the call in another order than the script
-#: gets later. So it may for an undeclared folder that the node lacks. They come by name, or in
+#: gets later. So it may for any other folder of a call that takes or makes such a one, and for an undeclared folder that the node lacks. They come by name, or in
 #: the file system's order if the node keeps its data on that of the job's folder. Line by line, too, the order depends on the disk. Sort it.
 #: Shows: FAULT: the task listed
 # The job's folder is in memory, where a listing goes by the order of writing. Line by line there, the task lists as the script does.

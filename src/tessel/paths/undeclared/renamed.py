@@ -1,4 +1,4 @@
-"""A file that a task has renamed arrives as a copy. If it has hard links, they must follow it."""
+"""A file that a task has renamed arrives as a copy. Its links and handles must follow it."""
 
 import os
 import shutil
@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from stat import S_ISREG
 
-from tessel.paths.merge import are_same
+from tessel.paths.merge import are_same, open_paths
 from tessel.paths.names import is_within
 from tessel.trees.sights import status_of
 from tessel.undo.files import is_same_mount
@@ -17,10 +17,11 @@ from tessel.values.uses import Deed, Write, path_of
 def keeping_links(writes: list[Write]) -> Iterator[None]:
     """The block makes one task's writes. Meanwhile each such file has a spare name."""
     spares: dict[str, str] = {}
+    held = open_paths(to_write=True) if any(each.moved_from for each in writes) else set()
     try:
         for write in (each for each in writes if each.moved_from):
             status = status_of(source := path_of(write.moved_from))
-            if status and S_ISREG(status.st_mode) and status.st_nlink > 1:
+            if status and S_ISREG(status.st_mode) and (status.st_nlink > 1 or source in held):
                 removed = (each.path for each in writes if each.deed is Deed.REMOVE)
                 top = next((each for each in removed if is_within(source, each)), source)
                 spare = f"{os.path.dirname(top)}/.tessel-{os.urandom(8).hex()}.link"
