@@ -9,7 +9,7 @@ outside, and the call was done with part of its output.
 
 **Fix.** At a task's end, `worker/unwaited.py` reads how the worker's zombies ended, and what the template has noted of its
 orphans. A program may have asked for a signal at its parent's end, so the third attempt stands. At first that held only for
-orphans, and a tester showed a thread's program that voided every attempt.
+orphans, and a tester showed a thread's program that voided every attempt. `prctl` is hooked too, since a `Popen` waits as it is freed.
 
 **Cost.** A task whose program always ends by such a signal runs three times. An orphan that has left the worker's process group
 is not seen.

@@ -9,6 +9,8 @@
 #include "observer.h"
 
 #include <signal.h>
+#include <stdarg.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -116,6 +118,19 @@ int sigqueue(pid_t process, int signal, const union sigval value) {
     if (is_outside_signal(signal) && is_viewing())
         note_target(process, signal);
     return NEXT(sigqueue)(process, signal, value);
+}
+
+/* The signal at a parent's end passes no hook. */
+int prctl(int option, ...) {
+    unsigned long with[4];
+    va_list rest;
+    va_start(rest, option);
+    for (int at = 0; at < 4; at++)
+        with[at] = va_arg(rest, unsigned long);
+    va_end(rest);
+    if (option == PR_SET_PDEATHSIG && with[0] && is_viewing())
+        add_state(MAY_SIGNAL);
+    return KERNEL(prctl, option, with[0], with[1], with[2], with[3]);
 }
 
 int killpg(pid_t group, int signal) { return group < 0 ? fail(EINVAL) : kill(-group, signal); }
