@@ -9,6 +9,8 @@
 #include "observer.h"
 
 #include <signal.h>
+#include <stdarg.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -37,10 +39,10 @@ static void note_end(pid_t child, int signal) {
     errno = error;
 }
 
-/* An orphan may have asked for its signal, at its parent's end. */
-void tessel_view_note_unwaited(pid_t child, int signal, int is_orphan) {
+/* It may have asked for its signal, at the end of the thread that started it. */
+void tessel_view_note_unwaited(pid_t child, int signal) {
     if (is_outside_signal(signal) && !was_sent(child, signal)) {
-        add_state(is_orphan ? MAY_SIGNAL : 0);
+        add_state(MAY_SIGNAL);
         note_lost(signal);
     }
 }
@@ -116,6 +118,19 @@ int sigqueue(pid_t process, int signal, const union sigval value) {
     if (is_outside_signal(signal) && is_viewing())
         note_target(process, signal);
     return NEXT(sigqueue)(process, signal, value);
+}
+
+/* The signal at a parent's end passes no hook. */
+int prctl(int option, ...) {
+    unsigned long with[4];
+    va_list rest;
+    va_start(rest, option);
+    for (int at = 0; at < 4; at++)
+        with[at] = va_arg(rest, unsigned long);
+    va_end(rest);
+    if (option == PR_SET_PDEATHSIG && with[0] && is_viewing())
+        add_state(MAY_SIGNAL);
+    return KERNEL(prctl, option, with[0], with[1], with[2], with[3]);
 }
 
 int killpg(pid_t group, int signal) { return group < 0 ? fail(EINVAL) : kill(-group, signal); }
