@@ -227,6 +227,11 @@ def test_the_system_log_counts_as_an_effect(cluster, tmp_path):
     assert "cannot start again" in cluster.runner.run(tmp_path).stderr
 
 
+def test_a_task_reads_standard_input(cluster, tmp_path):
+    files = script('print(task(lambda: subprocess.check_output("cat"))())')
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, files, stdin="deck"))
+
+
 def test_typed_input_is_not_read_anew(cluster, tmp_path):
     write_files(tmp_path, script("sys.stdin.buffer.read()\ndraw(0)"))
     keyboard, terminal = os.openpty()
