@@ -61,6 +61,16 @@ def test_the_folder_that_holds_the_store_may_be_renamed(stopped):
     assert stopped.read("tas") == "27"
 
 
+def test_a_job_that_moves_again_and_again_takes_its_latest_log(stopped):
+    """Each move leaves a copy of the store, and those are listed in any order."""
+    for number in range(6):
+        old, stopped.work = stopped.work, stopped.top / f"copy{number}"
+        subprocess.run(["cp", "-r", old, stopped.work], check=True)
+        stopped.stop("--moved-from", stopped.top)
+    stopped.run()
+    assert stopped.read("tas") == "27"
+
+
 def test_a_copy_resumes_if_told_where_it_is_from(stopped):
     old, stopped.work = stopped.work, stopped.top / "copy"
     subprocess.run(["cp", "-r", old, stopped.work], check=True)

@@ -136,11 +136,18 @@ def _stores(job: Job, title: str, *places: str) -> Iterator[str]:
 
 
 def _find_moved(job: Job, old: str) -> Index | None:
-    found: dict[str, Index] = {}
+    flag, copies = flags.read(job), dict[tuple[str, str], Index]()
     for folder in _stores(job, job.name.partition("-")[0], job.directory, old):
         if (index := Index.load(folder)) and files.is_within(index.directory, {old}):
-            found.setdefault(index.id, index)  # The nearest copy of its store.
-    if (flag := flags.read(job)) and (index := found.get(flag.token.partition(".")[0])):
+            copies.setdefault((index.id, index.directory), index)  # The nearest copy of its store.
+
+    def rank(index: Index) -> tuple[bool, bool, int]:
+        """Each folder that a job has left keeps the store as it was then."""
+        is_flagged = flag is not None and flag.directory == index.directory
+        return index.directory == old, is_flagged, len(index.runs)
+
+    found = {index.id: index for index in sorted(copies.values(), key=rank)}
+    if flag and (index := found.get(flag.token.partition(".")[0])):
         return _unless_shared(index, job)
     exact = [index for index in found.values() if index.directory == old] or list(found.values())
     if len({index.directory for index in exact}) > 1:
