@@ -232,6 +232,15 @@ def test_a_task_reads_standard_input(cluster, tmp_path):
     assert_same(*run_with_oracle(cluster.runner, tmp_path, files, stdin="deck"))
 
 
+@pytest.mark.parametrize("call", ["send()", "task(send)()"])
+def test_a_device_counts_as_an_effect(cluster, tmp_path, call):
+    far, line = os.openpty()
+    with open(far), open(line):
+        send = f"send = lambda: os.write(os.open({os.ttyname(line)!r}, os.O_WRONLY), b'!')"
+        write_files(tmp_path, script(f"{send}\n{call}\ndraw(0)"))
+        assert "cannot start again" in cluster.runner.run(tmp_path).stderr
+
+
 def test_typed_input_is_not_read_anew(cluster, tmp_path):
     write_files(tmp_path, script("sys.stdin.buffer.read()\ndraw(0)"))
     keyboard, terminal = os.openpty()

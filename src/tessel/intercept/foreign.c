@@ -90,10 +90,10 @@ bool is_traced(void) {
 }
 
 void run_foreign(const char *path, char **arguments) {
+    if (strncmp(basename(path), "ldconfig", 8))
+        note_effect();
     if (is_viewing()) {
         add_state(MAY_SIGNAL);
-        if (strncmp(basename(path), "ldconfig", 8))
-            note_effect();
         note_fault(UNSEEN_WRITES);
     }
     if (is_observed()) {

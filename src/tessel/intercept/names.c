@@ -221,6 +221,8 @@ int before_making(Call *call, int at, const char *path, bool is_link) {
     if (exists(&site))
         return note_look(AT_FDCWD, site.path, ASKS_LINK), 0;
     note_use(&site, ASKS_LINK, false);
+    if (!site.is_tracked && !is_ignored(site.path))
+        list_name(site.path);
     if (!site.is_tracked)
         return 0;
     keep_name(call, &site, false);

@@ -24,7 +24,7 @@ bool is_kernels(const char *path) {
            (!strncmp(path, "/dev/", 5) && strncmp(path, "/dev/shm/", 9));
 }
 
-static bool is_ignored(const char *path) {
+bool is_ignored(const char *path) {
     return is_kernels(path) || strstr(path, "/__pycache__") || strstr(path, STORE_NAME);
 }
 
@@ -185,6 +185,10 @@ void note_look(int at, const char *path, How how) {
         (own_call || !is_plainly_exempt(path)) && !find_site(&site, at, path, following);
     if (is_found && !only_asks)
         note_found(&site, how);
+    char way[PATH_MAX + 1] = "="; /* It may lead through a link. */
+    if (is_found && !only_asks && site.is_tracked && spell_out(way + 1, at, path) &&
+        strcmp(way + 1, site.path) && is_first(LOOK, way, 0))
+        list_name(way);
     if (!own_call && is_found && head->open_calls && is_first(LOOK, site.path, -head->open_calls))
         add_record(CALLS, LOOK, site.path, (Facts){0, how});
     if (own_call && how != UPDATES && is_found) /* The way to it may be the call's own link. */
