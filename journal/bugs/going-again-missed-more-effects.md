@@ -9,8 +9,8 @@ script run, all with status 0.
 **Cause.** The checks left out living programs, tasks' files and removals in caches, pipes that `fopen` opens, and edits that keep
 a time.
 
-**Fix.** Each stops the run. So do a link that is pointed elsewhere meanwhile, any static program, a device, and changes
-among installed files. Changes under `TESSEL_HOME` are taken for Tessel's own.
+**Fix.** Each stops the run. So do a link that is pointed elsewhere meanwhile, any static program, a device, and the script's changes
+among installed files. Counting tasks' changes there stopped a plain script, and was taken back. Changes under `TESSEL_HOME` are taken for Tessel's own.
 
 **Cost.** Those runs stop for an unfit call.
 

@@ -95,8 +95,6 @@ void note_untracked(const Place *place) {
 
 /* `state` says what a lock that is taken afterwards has to know. */
 int check_untracked_change(const Place *place, unsigned state) {
-    if (state && place->side == OUTSIDE && place->flags & DIRECT && !is_ignored(place->path))
-        note_effect();
     if (!is_untracked(place))
         return 0;
     note_outing();
