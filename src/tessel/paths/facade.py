@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path, PosixPath
 from typing import Any
 
-from tessel.client.link import Link
+from tessel.client.link import JobStopped, Link
 from tessel.intercept import observer
 from tessel.paths import change_times, databases, deeds, grounds, hooks, spent
 from tessel.paths.ahead import Ahead
@@ -591,4 +591,4 @@ class Files:
                 tree.remove(folder)
         if fault := self._fault:
             self._fault = None
-            raise RuntimeError(fault)
+            raise (JobStopped if self._has_left_out else RuntimeError)(fault)

@@ -25,8 +25,9 @@ while run.poll() is None and "starts again" not in open("../err").read():
     time.sleep(0.02)
 gate.kill(); gate.wait(); run.wait()
 for pid in re.findall(r"^sender (\d+)", open("../err").read(), re.M):
-    with contextlib.suppress(ProcessLookupError):
-        select.select([os.pidfd_open(int(pid))], [], [])
+    with contextlib.suppress(OSError):
+        while open(f"/proc/{pid}/cmdline").read():
+            time.sleep(0.02)
 count = 0
 while select.select([server], [], [], 0)[0]:
     count += server.accept()[0].recv(9) == b"order"
