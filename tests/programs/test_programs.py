@@ -23,6 +23,7 @@ SEEDS = range(*map(int, os.environ.get("TESSEL_TEST_SEEDS", "0:6").split(":")))
 
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("program", [SimpleProgram, RichProgram])
+@pytest.mark.usefixtures("one_go")
 def test_random_program_matches_the_oracle(program, seed, cluster, tmp_path):
     files = {SCRIPT: program(seed).source(length=200)}
     # A window this small makes submission block, and versions die while the script runs.

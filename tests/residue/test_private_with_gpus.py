@@ -86,6 +86,7 @@ def test_a_call_that_only_talks_to_itself_is_tried(address, options, two_gpus, t
     check_verdict(two_gpus, tmp_path, study(body, "import socket", ensemble(options)), stops=True)
 
 
+@pytest.mark.usefixtures("one_go")
 def test_calls_that_name_their_gpus_do_not_stop(two_gpus, tmp_path):
     calls = "[len(seen) for _, seen in sync([member.options(gpus=n)(n) for n in (1, 1, 2, 0)])]"
     before = f"{filler('gpus=2')}\ntask(lambda: (mesh.area(1, 1), {SEEN})).options(gpus=0)()"

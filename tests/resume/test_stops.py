@@ -25,9 +25,8 @@ def test_resume_survives_being_stopped_again(job):
 
 
 def test_hash_seed_matters_only_to_calls_that_get_a_set(job):
-    job.edit(SCRIPT, '{"co2", "ch4", "n2o", "o3"}', '{"co2"}')
     job.stop_part_way(env={"PYTHONHASHSEED": "1"})
-    assert job.finish(env={"PYTHONHASHSEED": "2"})[1] == {"unrelated": 1}
+    assert job.finish(env={"PYTHONHASHSEED": "2"})[1] == {"unrelated": 1, "spin_up": 3, "step": 6, "add": 6}
 
 
 SET_LOOP = """

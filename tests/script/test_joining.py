@@ -2,6 +2,8 @@
 
 import textwrap
 
+import pytest
+
 from tests.residue.test_faults import Study
 from tests.support.cases import with_imports
 from tests.support.clusters import running_cluster
@@ -111,6 +113,7 @@ def test_writes_pass_a_running_call_and_miss_an_array_though_a_node_is_lost(tmp_
         study.finish(running)
 
 
+@pytest.mark.usefixtures("one_go")
 def test_a_call_that_never_runs_is_not_refused_for_its_copies(cluster, tmp_path):
     source = """
         build, use = task(lambda params: [params]), task(lambda *arguments: 1)

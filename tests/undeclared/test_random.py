@@ -96,6 +96,7 @@ def make_script(seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.usefixtures("one_go")
 def test_right_or_refused(seed, cluster, tmp_path):
     script, may_stop = make_script(seed)
     job = Job(tmp_path, cluster.runner, {SCRIPT: script, "d/a": "first", "d/e/b": "first"})

@@ -21,6 +21,7 @@ CASES = [
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
+@pytest.mark.usefixtures("one_go")
 def test_script_matches_the_oracle(case, cluster, tmp_path):
     check_apart(case.files, cluster, tmp_path, has_empty_folder=len(case.name) % 2)
 

@@ -18,7 +18,8 @@ def fixed_seed(monkeypatch):
 
 @pytest.mark.parametrize("others", [[], [None, ..., ("a", 1), *map(str, range(99))]])
 @pytest.mark.parametrize("seed", range(4))
-def test_a_copy_iterates_as_the_set_does(seed, others):
+def test_a_copy_iterates_as_the_set_does(seed, others, monkeypatch):
+    monkeypatch.setattr(sets, "has_fixed_seed", bool(others))
     draw = random.Random(seed)
     pool = [*range(0, 800, 8), 0.5, -3.25, (850, 500), 2**70, *others]
     for _ in range(200):
