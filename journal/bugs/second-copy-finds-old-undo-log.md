@@ -9,4 +9,6 @@ last folder itself as `--moved-from`, seven copies resume.
 **Cause.** Each copy leaves a store with the job's id in one root. `_find_moved` in `undo/finding.py` keeps the first by name,
 with `setdefault`, before it looks for the latest.
 
-**Open.** `tests/open_bugs/scripts/second_copy_finds_old_undo_log.sh` shows it.
+**Fix.** It takes the latest.
+
+**Test.** `tests/resume/cases/second_copy_finds_latest_undo_log.sh`.

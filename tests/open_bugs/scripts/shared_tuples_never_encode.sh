@@ -1,6 +1,6 @@
 #: Hangs, crashes, stopped jobs and slowness
-#: Nested tuples that share their parts take exponential time to send. Use lists.
-#: Shows: FAULT: exit 1[23][47]
+#: Nested tuples that share their parts take exponential time and memory to send. Use lists.
+#: Shows: FAULT: exit 1(24|37)? after
 # A binary tree of depth 26, whose equal branches are one tuple, is given to a task. It has 27 objects.
 # Right: the call ends within 40 s. Control: lists for tuples.
 . "$(dirname "$0")/job.bash"
