@@ -24,9 +24,13 @@ def test_resume_survives_being_stopped_again(job):
     assert not job.finish()[1]
 
 
-def test_hash_seed_matters_only_to_calls_that_get_a_set(job):
+@pytest.mark.parametrize("all_get_one", [False, True])
+def test_hash_seed_matters_only_to_calls_that_get_a_set(all_get_one, job):
+    others = {"spin_up": 3, "step": 6, "add": 6} if all_get_one else {}
+    if not all_get_one:
+        job.edit(SCRIPT, '{"co2", "ch4", "n2o", "o3"}', '{"co2"}')
     job.stop_part_way(env={"PYTHONHASHSEED": "1"})
-    assert job.finish(env={"PYTHONHASHSEED": "2"})[1] == {"unrelated": 1, "spin_up": 3, "step": 6, "add": 6}
+    assert job.finish(env={"PYTHONHASHSEED": "2"})[1] == {"unrelated": 1} | others
 
 
 SET_LOOP = """
