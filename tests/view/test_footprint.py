@@ -44,6 +44,18 @@ CASES = {
     "overwrite": ("sh('echo new > a; grep new a')", {}, {"a": "new\n"}),
     "append": ("sh('echo + >> a')", {"a": "APPENDED"}, {"a": "old+\n"}),
     "append-and-read": ("sh('echo + >> a; wc a')", {"a": "LOOKED|READ|APPENDED"}, {"a": "old+\n"}),
+    "grown-between-a-look-and-an-append": (
+        """
+        os.path.exists('a')
+        with view.table, open('a', 'a') as on_disk:
+            on_disk.write('-')
+        sh('echo + >> a')
+        with view.table:
+            os.truncate('a', 3)
+        """,
+        {"a": "LOOKED|APPENDED"},
+        {"a": "old+\n"},
+    ),
     "opened-for-writing": ("open('a', 'r+').close()", {"a": "READ"}, {}),
     "large-input-is-not-copied": (
         "open('big', 'r+').read(1); assert view.mirror.is_empty()",

@@ -124,13 +124,16 @@ int copy_up(Place *place, unsigned use) {
         return 0;
     char draft[ROOT_MAX + 32];
     const char *from = place->path;
+    off_t size = place->status.st_size;
+    if (use == APPENDED && place->side == DISK) /* The task may have looked before it opened. */
+        size = first_size(place->name, size);
     sprintf(draft, "%s-copy-%x-%ld", view_root(), busy_home(), KERNEL(gettid, 0));
     KERNEL(unlinkat, AT_FDCWD, draft, 0);
     if (take_over(place, COPIED) < 0 || copy_item(from, draft, &place->status) < 0)
         return -1;
     struct stat copied; /* An earlier task's rows may have come since the size was noted. */
-    if (use == APPENDED && status_of(draft, &copied) && copied.st_size != place->status.st_size)
-        KERNEL(truncate, draft, place->status.st_size);
+    if (use == APPENDED && status_of(draft, &copied) && copied.st_size != size)
+        KERNEL(truncate, draft, size);
     int result = place->flags & SHARED
                      ? KERNEL(renameat2, AT_FDCWD, draft, AT_FDCWD, place->private, 0)
                      : KERNEL(linkat, AT_FDCWD, draft, AT_FDCWD, place->private, 0);
