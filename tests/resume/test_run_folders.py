@@ -75,8 +75,8 @@ def test_a_job_that_moved_and_was_then_lost_starts_from_its_first_files(tmp_path
 CUT_OFF = """
 from tessel.paths.updates import Update
 
-def apply(self, apply=Update.apply):
-    base = apply(self)
+def apply(self, save, apply=Update.apply):
+    base = apply(self, save)
     if os.path.exists("m/history"):
         os.kill(os.getpid(), 9)
     return base
