@@ -1,6 +1,7 @@
 """A file that a library reads once in each process counts for every call that it serves."""
 
 import subprocess
+import sys
 
 import pytest
 
@@ -118,8 +119,12 @@ def test_a_matplotlibrc_changes_between_runs(top, cluster, tmp_path):
 def test_a_change_that_the_library_would_miss_is_refused(library, cluster, tmp_path):
     source = MEMBER + ENSEMBLE + 'Path("settings").write_text("2")\n' + ENSEMBLE
     write_files(tmp_path, files_of(library, source))
+    # A run that has written to installed software cannot start again.
+    subprocess.run(
+        [sys.executable, "-c", f"import os, subprocess{BUILD}"], cwd=tmp_path, check=True
+    )
     outcome = cluster.runner.run(tmp_path)
-    assert (outcome.status, outcome.stdout) == (0, "{'1'}\n" * 2), outcome
+    assert (outcome.status, outcome.stdout) == (0, "{'1'}\n" * 2), str(outcome)
     assert "reads settings only once" in outcome.stderr, outcome
 
 

@@ -1,6 +1,7 @@
 #: Hangs, crashes, stopped jobs and slowness
 #: Nested tuples that share their parts take exponential time and memory to send. Use lists.
-#: Shows: FAULT: exit 1(24|37)? after
+#: Shows: FAULT: exit (1|124|13[479]) after
+# It runs out of time or of memory, and the second can end in an exception, an abort or a fault.
 # A binary tree of depth 26, whose equal branches are one tuple, is given to a task. It has 27 objects.
 # Right: the call ends within 40 s. Control: lists for tuples.
 . "$(dirname "$0")/job.bash"

@@ -1,7 +1,3 @@
-#: Correct scripts that are refused
-#: A task's program makes a private file in a `WriteDir`, and a later task overwrites it as part of the same `WriteDir`.
-#: Use `ReadWriteDir`.
-#: Shows: or gave them other permissions
 """A program makes a private file in a pending folder, which the next call fills again."""
 
 import subprocess
