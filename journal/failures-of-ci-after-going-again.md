@@ -8,6 +8,7 @@
 | 8b9d6170 | `restart_doubles_background_program` | Some builds of Python lack `os.pidfd_open`. |
 | Both | `shared_tuples_never_encode` | Its entry expected a timeout. Memory can run out first, which ends the run in several ways. |
 | b506c63e | `test_a_change_that_the_library_would_miss_is_refused[compiled]` | Its script built a library in `site-packages`, which no undo reaches. The test now builds that first. |
+| b506c63e | `test_held_errors_are_shown_if_there_is_no_second_go` | It read standard error as the script died, before the relay had written. It now waits for the text. |
 | Both | `second_copy_finds_old_undo_log`, then `private_file_in_rewritten_folder` | They were mended, and still listed. |
 
 `bugs/` has the product's other faults: `tee-logged-out-of-order`, `guard-kept-redirected-stream`, `relay-counted-as-a-program` and

@@ -4,6 +4,7 @@ import socket
 
 import pytest
 
+from tests.support.commands import wait_until
 from tests.support.scripts import PYTHON, SCRIPT, write_files
 
 SOURCE = """
@@ -32,11 +33,14 @@ GLOB = 'print(glob.glob("out/*"), flush=True)\n'
 
 @pytest.fixture
 def resume(cluster, tmp_path):
-    def resume(analysis, runner=cluster.runner, **options):
+    def resume(analysis, runner=cluster.runner, last_words="", **options):
         write_files(work, {SCRIPT: SOURCE + analysis, "state": "", "input": "", "../models": "1"})
         assert runner.run(work).status == 1
         (tmp_path / "models").unlink()
-        return runner.run(work, **options)
+        with runner.start(work, **options) as run:
+            run.wait()  # Its relay may write later.
+            wait_until(lambda: last_words in run.stderr, "the held errors")
+            return run.finish()
 
     work = tmp_path / "work"
     return resume
@@ -68,7 +72,8 @@ def test_standard_error_is_that_of_the_second_go(resume, line):
 
 @pytest.mark.parametrize("end", ["os.kill(os.getpid(), 9)", "1 / 0", "pass"])
 def test_held_errors_are_shown_if_there_is_no_second_go(resume, end):
-    assert resume(f'print("last" + " words", file=sys.stderr); {end}').stderr.count("last w") == 1
+    outcome = resume(f'print("last" + " words", file=sys.stderr); {end}', last_words="last w")
+    assert outcome.stderr.count("last w") == 1
 
 
 def test_the_same_holds_under_plain_python(resume):
