@@ -85,6 +85,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Old files, originals and failures](files-publishing.md): its rules for what a resume undoes are **superseded** by [one rule for resumes](one-rule-for-resumes.md)
 - [A done task that read a folder's time](folders-times.md)
 - [Wrong answers about files that stay open](wrong-answers-about-files-that-stay.md)
+- [Small fixes of resumes that were tried, and left out](resume-bugs-that-stay.md)
 - [The switch to one rule for resumes](one-rule-for-resumes.md)
 - [What the script itself appends](own-appends.md): its rules for what a resume undoes are **superseded** by [one rule for resumes](one-rule-for-resumes.md)
 - [What the script itself rewrites](own-rewrites.md): its rules for what a resume undoes are **superseded** by [one rule for resumes](one-rule-for-resumes.md)

@@ -47,3 +47,14 @@ A script with one task imports 526 of Tessel's modules, and costs 1.4 CPU-second
 
 Each script states how it fails, as a pattern, and only that is the expected failure. The page of known issues is made from the same lines. The first strict run
 found two scripts whose limits in seconds did not hold on this machine; they and a third now compare two measurements, or count overlaps.
+
+## A case that a starved machine timed out
+
+`test_script_matches_the_oracle[undone/chain-changes-and-restores-a-part-that-the-script-reads-cluster]` passed its 180 s once, when CI shared the machine with the
+long promise check, at a load of 250. It had made steady progress, at four calls a second, and had begun its second go. Its 600 calls each copy 20,000 lists.
+It takes 82 to 102 s in CI alone. Side by side under load it took 126 s, against 133 s on `c57ca8d3`, so nothing has made it slower. Neither the case nor the limit was changed.
+
+Its cause is in the worker. No link that was traced was handed on, which fits the rule that a line's first 256 calls store all their
+versions, and an input with copies is searched at every link. So each call decodes, outlines, searches and stores 20,000 lists: 85 ms of CPU, of which the search takes 45% and the outlines 30%. The first guess was
+that the worker cut each unit after one call, since 0.1 s of patience leaves out that work. It does, but units of ten calls cost as much
+for each. Pausing the collector during the outlines saved about a fifth in one noisy run, which did not seem worth a change to every call.

@@ -132,6 +132,7 @@ Seeds 10000 to 10999, at `8174c228` on a busy machine: 994 right, 5 refused and 
   new job. Its older work lay in a run with the other member's variables, so it returned as any leftover does, and nothing undid it. Runs are now
   held back by whose work they hold. The seed is in CI.
 - Three refusals were of one kind: the run had removed a hard link of its own, an analysis failed and was taken back, and the link's image was then missing.
+  Six short scripts of that shape, which wrote, removed or renamed either name, all resumed rightly.
 - One was a queried database, and one took a part with a random name for a stranger's.
 
 Of seeds 31000 to 31059, 31041 was wrong: a replayed `mkdir && cp` printed the script's earlier lines again. Such a command starts while output

@@ -28,4 +28,4 @@ all printed bytes; neither was measured. Each name that is made in a run's own f
 Only a value that cannot travel still sends one line to the script. Every other refusal sends all, since it may concern shared state.
 
 **Done calls.** A blamed line's calls cannot be skipped in the script, since later ones need the state that they leave there. So a run
-that has skipped an earlier command's calls stops first. Within one command they run again, and only standard output is compared.
+that has skipped an earlier command's calls stops first. Within one command they run again only if [nothing but standard output](bugs/same-command-drew-done-results-anew.md) can have shown their results.

@@ -239,3 +239,21 @@ Only the chain is outside the spread. The likely cause is the search of each sma
 
 The 50 ms ensemble lost half a point, within its allowance of two. That allowance was the only bar, and it hid a sixfold rise in the cost of a call.
 Rules were timed singly, on a busy machine, or not at all. Which of them cost this is not known. Time `flat` on a quiet machine with each change to the call's path.
+
+## What the fixes of 0.5.0 cost
+
+`fa0f830b` and `0b5a422c` ran in turn, three times each, on an idle 32-core EPYC, with seed 41. Every answer was checked.
+
+| | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| `flat`, done/s | 20,338, 19,897, 23,765 | 14,213, 15,717, 17,549 |
+| `flat`, submitted/s | 21,411, 21,272, 25,186 | 15,028, 16,737, 18,283 |
+| `chain`, µs a link | 178, 165, 153 | 164, 177, 169 |
+| `ensemble-50ms`, % | 95.7, 95.6, 94.9 | 94.6, 94.4, 95.8 |
+| `ensemble-1ms`, % | 58.6, 56.4, 56.9 | 50.1, 53.0, 55.5 |
+| `file-chains`, % | 82.2, 85.0, 85.3 | 84.5, 84.2, 84.8 |
+| `roundtrip`, median ms | 7.58, 4.96, 4.39 | 6.95, 6.00, 3.82 |
+| `startup`, s | 2.24, 1.84, 1.61 | 2.03, 3.05, 1.82 |
+
+Only `flat` and `ensemble-1ms` lie wholly outside the old range: a call costs the script about 13 µs more. Which fixes cost that is not known.
+They stay, since this release puts right answers before speed.

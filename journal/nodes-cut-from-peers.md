@@ -39,3 +39,17 @@ The first form chose its side in 25 s, and then still did only 53 tasks in 170 s
 faults had ended. Now a cut lasts 60 s, and something must get done in each 20 s of it.
 
 With eight real nodes in two racks, the longest wait was 89 s, and the job then ran at 96% of its pace (one run, on a busy machine).
+
+**Why a cut stalls a job for more than 60 s.** A model-run tester saw 85 to 117 s, and suspected busy cores. The simulator, which has no load,
+gives the same. These are seconds after the cut, for eight nodes and three seeds:
+
+| Groups | Last node judged | Last wait begins | The job goes on |
+| --- | --- | --- | --- |
+| Two | 24 | 23 to 30 | 84 to 90 |
+| Four | 30 to 42 | 41 to 66 | 91 to 109 |
+
+The 60 s begin only once a holder is judged to be cut off, and one of its values is needed. To judge takes several timeouts of about 6 s
+in a row: the transfer, the link's probe, the vote, and the loser's probe. With more groups, links are judged one at a time.
+
+Counting from the first failure would run done tasks again sooner, and stop more jobs whose tasks vary. So the wait stays, and the manual
+gives the whole time.

@@ -465,3 +465,54 @@ A checker who had written none of the code ran ten shards on `2aa12bc`, at a loa
 
 The resume generator ran seeds 50000 to 50999 on `d15e8e2`: 991 right, 4 wrong, 3 refused, 1 more refused in a notebook, and 1 unjudged after three minutes.
 The four had one cause, mended in `74a2f43`. No new thousand has run since.
+
+## After the round's last fixes
+
+A checker who had written none of the code ran `python -m tests.promises` on `396c059d`, with new seeds, as root on 12 cores of a
+machine whose load was 170 to 250. No limit, timing or rule was changed, and no shard was run twice. The first seven are the planned
+500 faults with three heads and 200 with one. **They found no new bug, but were not clean:** the judge wrongly flagged three stories.
+
+| Seed | Heads | Options | Faults planned | Done | Jobs | Stories and studies | Broken jobs | Broken stories |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 15101 | 3 | | 100 | 100 | 25 | 33 | 0 | 0 |
+| 15102 | 3 | `--undeclared` | 100 | 100 | 36 | 37 | 0 | 0 |
+| 15103 | 3 | `--local` | 100 | 100 | 17 | 30 | 0 | 1: P |
+| 15104 | 3 | `--large --slots 4` | 100 | 100 | 31 | 33 | 0 | 1: P |
+| 15105 | 3 | `--power ext4` | 100 | 100 | 20 | 26 | 0 | 1: P |
+| 15106 | 1 | `--undeclared` | 100 | 100 | 25 | 32 | 0 | 0 |
+| 15107 | 1 | `--large --local --slots 4` | 100 | 100 | 25 | 34 | 0 | 0 |
+| 15108 | 3 | `--users 1`, with only studies, trials, `kill_node` and `kill_worker` | 60 | 60 | 17 | 24 | 0 | 0 |
+| 15109 | 3 | `--undeclared --local --large --slots 4` | 100 | 100 | 27 | 34 | 0 | 0 |
+| 15110 | 1 | `--power ext4` | 100 | 100 | 36 | 36 | 0 | 1: P |
+
+The first seven had all 72 kinds of fault, and 272,326 attempts. Of their 179 jobs, 141 had tasks that are not repeatable. They had 11 turns
+of `fail_study`, 10 of `harm_telling_trial`, 13 of `harm_idle_trial` and 8 losses of power. All ten shards ran their closing checks.
+
+**This load cannot use accounts, and its jobs that end with a task's failure have only repeatable tasks.** So an earlier tester's checker,
+which is not in the repository, ran twice on the same commit. It runs for a set time, and counts edits, renames, dry runs and tasks' failures as faults.
+**It met a known wrong answer in three jobs.**
+
+| Seed | Heads | Options | Faults done | Jobs | Of an admitted account | Broken jobs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15111 | 3 | 720 s | 117 | 15 | 4 | 1: Q |
+| 15112 | 1 | 480 s, `--local`. Stopped as it wound down, so its last jobs are unjudged. | 110 | 10 | 5 | 2: Q |
+
+| | What happened | Cause | Outcome |
+| --- | --- | --- | --- |
+| P | In `use_two_folders`, `nothing_lost` said that a run in another folder had taken the first folder's undo marker. | The check's own fault. It lists the files before it stops the first run. In all four, that script then ended by its own error, which removes the marker, as the manual says. The records show it gone before the other run began. | The rule now excuses only the marker, and only after such an error. Judged again by that rule, the four histories are clean. |
+| Q | A task's failure ended a run, and left 4 or 5 paths unlike the line-by-line run's. The run said that files were not updated. Each resume was right. | The known issue `failure_reruns_unsynced_task`. A version from before the failure had been freed, so its done task ran again, and was not repeatable. | **Open.** |
+
+Q needs no fault and no account. Embedded and left alone, the three scripts showed it in 6 runs of 6. With repeatable tasks their files were
+right in 4 of 4, though a done task still ran again. It is wider than its entry said at this commit: one version that cannot be made
+again holds back other files too, even the failed task's own. Up to ten were held back, and the run names only three.
+
+One more job of seed 15112 was killed as it ended, and its next run asked for `--fresh`, as the manual says. Its files were complete.
+
+### Not covered
+
+- Adoption of a task that is still running when its script ends: the first seven shards counted none.
+- Accounts under this check's audits of ledgers and disks. The other checker reads neither, and only nine jobs had an account.
+- XFS, `--rings`, `laptop.py`, upgrades, the loss of both copies, real GPUs and separate machines.
+- Narrow windows. Most kinds of fault came once or twice in a shard, and the busy machine left few jobs for each.
+
+Two mends of the order of a helper's rows [came after it](bugs/servers-rows-came-out-of-order.md), and it was not run again.

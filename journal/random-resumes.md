@@ -36,3 +36,35 @@ made and then renamed for one that it had only looked for.
   `run.py 2`. It now names the job. The old rules' row has that fault too, so it overstates them by about a tenth.
 - One seed was refused because a task wrote an undeclared file while another call that declares it was pending. That is a stated refusal, with or without a stop, and
   depends on timing. The step now waits first.
+
+## Resumes, on 396c059d
+
+A tester who wrote none of the code ran these on 7 cores, beside a CI run, at loads of 90 to 250. No limit or checker was changed.
+Nothing failed, so there is no cause to give. The generator's runs did not finish.
+
+| Check | Result |
+| --- | --- |
+| `python -m tests.resume.generator 420000 421000 --losses --jobs 6` | Seeds 420000 to 420578: 579 right, of 579. Stopped after 51 minutes, to free the machine for the final CI run. |
+| The generator's plain seeds, from 430000 | Not run. |
+| `examples/ensemble.py` on three nodes, killed twice and resumed | 3 right, of 3. |
+| A notebook on a Jupyter kernel and three nodes, killed twice and resumed | 6 right, of 6. In 3, both kills came while tasks ran. |
+| Tasks that are not repeatable and use SciPy, through faults | 7 jobs right, of 7, and one with only the last kill. |
+
+**Seeds.** A stopped generator prints no total. It prints each seed that is not right, and keeps its folder, and it had done neither.
+420579 was the lowest seed still running. The other 421 are not counted.
+
+**The ensemble.** SIGKILL went to the script alone, to its process group, or to all its descendants, each time with three slots busy. Output and files equalled those of plain
+Python and of `--sequential`. The last runs skipped 721, 576 and 762 of 3,432 tasks.
+
+**The notebook** had declared and undeclared files, appends, a move, a SQLite database and an accumulator. Each cell's output and all 34 paths equalled
+those of a line-by-line kernel, as did those of its cells under `--sequential`. In the first three trials, five of the six kills came with no task running,
+since the tester waited for a file that appeared late. Three more trials had all six kills with three slots busy.
+
+**The SciPy jobs** had 144 to 180 tasks with unseeded draws, and arrays of 8 or 24 MB. Each of six waves brought a new task, so that trials would go on after faults.
+In all, they met 9 pauses of a node for 8 to 12 s, 14 kills of a node, and 10 kills of the script in mid-run. Each script was also killed after its last line.
+Six had stores of 60 to 200 MB. One filled them, stopped with the documented message, and resumed with more room. In every job, each run's output was a prefix of the last run's,
+every reader saw the bytes that its producer had printed, the files agreed with the output, and the last run ran no task.
+Stores were limited by `--store-size`; a disk that is really full was not tried here.
+
+**A replaced test.** The tester also read 13006d08, which changes `far_nodes_pause_is_not_timed.sh`, and found it as strict: the timeout, the pause and the verdict are the same.
+It passed twice on 396c059d and failed twice on 0.4.0, and its control passed once on each. It no longer starts `mpirun` during the pause.

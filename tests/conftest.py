@@ -4,6 +4,7 @@ import stat
 import subprocess
 import sys
 from importlib.util import find_spec
+from pathlib import Path
 
 import hypothesis
 import pytest
@@ -20,6 +21,18 @@ _SHARED = "shared-"  # How the folders of fixtures that outlast a module begin.
 
 # The same examples in every run, however busy the machine is.
 hypothesis.settings.load_profile("ci")
+
+
+def _list_if_there(folder):
+    try:
+        return os.scandir(folder)
+    except FileNotFoundError:
+        return contextlib.nullcontext(())
+
+
+# Tests search folders that a job is removing. Before 3.12, `glob` raises if one goes meanwhile.
+if sys.version_info < (3, 12):
+    Path._scandir = _list_if_there
 
 
 def pytest_sessionstart(session):

@@ -1,7 +1,7 @@
 # Cells, and calls in a pool's worker, ended before their files were on disk
 
-- **Found by** a model-run tester: `executed_notebook_loses_outputs`, `pool_ends_before_its_tasks`, `task_misses_edit_between_cells` and two
-  like it.
+- **Found by** a model-run tester: `executed_notebook_loses_outputs`, `pool_ends_before_its_tasks`, `task_misses_edit_between_cells`,
+  `cell_finds_output_that_was_deleted` and `tasks_read_outputs_deleted_between_cells`.
 - **Showed:** `jupyter execute` left one to three of eight stores, with status 0. A pool's `with` block did the same. Tasks missed a
   person's edit of a finished cell's output.
 - **Cause:** Files stayed pending until an exit handler, which hosts do not wait for.

@@ -7,8 +7,17 @@ was not repeatable, the file lacked its row until the resume.
 
 **Cause.** Going back needs the file's last version before the failure, which the nodes may have freed.
 
-**Fix.** None yet.
+**Fix.** A version that had settled when its replacer was called is kept until no failure can come before that replacer. A path has at
+most one such. To keep the others too would hold whole histories behind one slow call, so that fix left `failure_reruns_unsynced_task` open. 0.4.0 has that too.
 
-**Cost.** None is known.
+**Cost.** One more stored version for each such path.
 
-**Test.** The open bug of that name.
+**Test.** `tests/resume/cases/failure_reruns_overtaken_task.sh`.
+
+**Second fix, for unsynced tasks.** The master already kept a replaced version while an untrusted call between its producer and its replacer had
+not run, since that might read it. It let go at the very moment at which that call failed. Now the job's earliest failure keeps those versions, which
+are at most one for each path. Test: `failure_keeps_unsynced_version.sh`. `test_files_after_a_failure.py` now catches an earlier failure
+first, so that this fix does not apply there. A model-run tester found that it reached its Ctrl-C branch in none of 18 runs, before or after.
+
+**Left.** A trusted line's failure, and any after the first. The master does not know which failures the script has caught, and to keep
+versions for all would grow without bound.

@@ -13,6 +13,6 @@
 - **Regression,** found by a model-run tester before any release (`protect_then_clean`). A later task removed a file from a folder that an
   earlier one had protected. It now runs again, and is denied. The run also stops if the script used the folder's mode too early. The last
   two tests of `tests/files/test_protection.py` show both.
-- **Also found by that tester.** `folders_mode_overtakes_script` left 0775 where the script had set 0700. It is that stop now, and stays listed.
+- **Also found by that tester.** `folders_mode_overtakes_script` left 0775 where the script had set 0700. The run now [starts again](links-and-modes-ended-the-run.md).
   `ensured_folder_shows_usual_mode` showed a task 0755 for a folder that was made as 0700, since it was given a later task's `makedirs`. The mode
   of all that tasks have left is now checked: `modes-of-what-is-handed-on` in `tests/undeclared/cases/dependence.txt`.

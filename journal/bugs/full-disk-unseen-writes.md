@@ -35,3 +35,11 @@
 - **Cost.** Two stops for each write by a traced program: 100,000 small ones took 3.7 s on a loaded machine, against 0.1 s.
 - **Tried and undone.** Doing so on any disk. A model-run review found a model that flushes each line 100 times slower.
 - **Still unseen.** Mappings and `libaio` as above, and static programs that began with more room, or where `ptrace` is denied.
+
+## A handled SIGBUS
+
+- **Found by** a reading of the code. It was listed with no test.
+- **Showed** as a program's failure that became its task's result. It had handled the signal, as Java does, and emptied its work file.
+- **Fix.** Programs' handlers are screened already for signals from outside. SIGBUS joins those, and has the disk looked at. So does the tracer.
+- **Test.** `test_a_handled_bus_error_is_a_full_disk_too`.
+- **Left.** `full_disk_met_by_kernel_aio`. The kernel puts such a result in memory that the program reads with no call. It was not attempted.

@@ -14,3 +14,7 @@ with `gpus` has, still takes its helpers along unreported.
 
 **Test.** `test_a_task_whose_helper_is_lost_runs_in_the_script` and
 `test_an_idle_worker_with_helpers_ends_only_after_a_last_look`.
+
+**A test had become weaker.** `test_a_helper_is_not_lost_in_silence_with_its_worker[write]` no longer checked that the stop names the
+file, and indeed it did not. It does again. 0.4.0's assertions, which still hold for a library's thread, are in
+`test_a_librarys_lost_helper_stops_the_job_only_if_it_wrote`.

@@ -8,4 +8,4 @@
 - **Test.** `half way` in `tests/promises/test_cleaners.py`.
 - **Later.** Files that the task had moved or dated itself were still lost in mid-purge. The view now notes where old files
   arrive, and a folder's move excuses only what was in it. That costs two walks of each folder that a task with old files moves.
-- **Still missed.** In mid-purge: a task with a program that cannot be followed, whose removals nothing tells from a cleaner's.
+- **Containers** came [later](cleaner-took-a-containers-files.md).

@@ -1,11 +1,18 @@
-# A far node's pause counts against a call's timeout
+# A far node's pause counted against a call's timeout
 
 **Found by** a model-run tester of the operator's tools.
 
-**How it showed.** The far machine of a `nodes=2, timeout=3` call was paused. The call raised `TaskCrashed`, and the
-script ended with 1. A pause of the function's own machine only made it run again.
+**It showed as** `TaskCrashed` from a `nodes=2, timeout=3` call whose far machine was paused.
 
-**Cause,** from reading. `Stopwatch` in `node/stopwatch.py` sees only the leader's machine, where the launcher sleeps. A
-timeout stands even if one of the call's nodes is silent.
+**Cause.** `Stopwatch` saw only the leader's machine, where the launcher sleeps.
 
-**Open.** `tests/open_bugs/scripts/paused_far_node_times_call_out.sh` shows it.
+**Fix.** At each look the leader's node sends the others an echo, and time does not count until all have answered. If one never
+does, a timeout voids the attempt.
+
+**Cost.** One echo for each node and look, on calls with both `nodes` and `timeout`.
+
+**Test.** `tests/sites/cases/far_nodes_pause_is_not_timed.sh`.
+
+**Its first form was wrong.** `test_case[far_nodes_pause_is_not_timed]` failed in CI at a load of 210. Its call waited for the far node by running `mpirun`, and
+with no pause at all that took 3.1 to 6.0 s there, against the timeout of 3. The call now waits for the pause's end itself. The timeout and the pause
+are the same, and it still fails if the echo's excuse is taken out.

@@ -9,4 +9,6 @@
 - **Test.** `tests/undeclared/test_guards.py`.
 - **Rejected.** Taking every exclusive creation for a lock as it happens: each ensemble with a `mkdir` and an untracked output
   would be serial.
-- **Still missed.** A lock that guards a server. Caches of downloads take such locks, and are right without them.
+- **Still missed.** A lock that guards a server.
+- **Tried and undone.** Denying a connection while a known lock is held out of turn made the counter right. But a model-run tester
+  found that nine members, each downloading under a lock of its own, became serial. `test_calls_that_each_connect_under_a_lock_of_their_own_run_at_once` guards that.

@@ -15,3 +15,4 @@ wrong declaration.
 **Cost.** One more copy of a compiled object whose pickle differs. A forecast's calls are not parallel.
 
 **Test.** Three cases in `tests/libraries/cases/traces.txt`.
+Since runs start again, the forecast's script is right in one command; see `forecast-notes-its-dates-in-the-fit`.

@@ -22,3 +22,11 @@ too, or if it is a fill value or a variable's chunks (`load_by_variable_starts_a
 A task that gets the same object again is presumed to leave it alone, and a sync gives what is known (`view_of_matrix_misses_sort`).
 What such a call computes first can differ: `call_misses_unforeseen_sort`. The test is
 `later-calls-all-sort-a-matrix`.
+
+**Futures.** A worker now also tells which matrices and tables of its inputs it has rearranged. A sync waits for the readers
+of such a version, and gives those forms. A later reader that has missed one is `Unfit`, so the sorting line runs in the
+script: that is the cost, for a task that returns an unsorted matrix which one task solves with and another then reads. The
+tests are `unsynced-matrix-stays-unsorted` and `call-reads-unsynced-matrix-that-another-has-sorted`.
+
+That refusal is only for a future that is the matrix itself. For one inside a model it would make an ensemble serial whose
+later task never uses the matrix, so that case stays open.

@@ -5,7 +5,8 @@
 **How it showed.** The second attempt found a folder at the new name already. The third was right. 0.4.0 gave a wrong tree
 or stopped.
 
-**Cause,** a guess. The first attempt is taken to have found the removed folder on its node's disk. Telling the second that
-it is missing makes its parent.
+**Cause.** The listing of the inner folder counted as a read of the disk, under its new name.
 
-It is open.
+**Fix.** What a task removes below a folder whose name it needed free is its own affair.
+
+**Test.** `tests/sites/cases/renamed_and_pruned_folder.sh`.

@@ -15,7 +15,4 @@ takes another way with no exception or signal, as at a deadline, still frees wha
 
 **Test.** `tests/resume/test_unwinding.py`.
 
-**Considered for `deadline_frees_done_results`, and not built.** The master could keep every result that was done and dropped
-unread, until the stores run low. At the drop, nothing tells such a result from one that every run ignores. The brief asks that
-dead versions be freed, and the simulator checks that, so this would trade one promise for another. No value that the script has
-seen is at stake.
+For a deadline, see [the later fix](deadline-freed-unread-results.md).

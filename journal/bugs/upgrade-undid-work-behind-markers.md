@@ -7,3 +7,5 @@
   undone. The old job's files go back, and it asks.
 - **Cost.** It also asks about an input that was edited in that time, and only at the run's end. Done tasks stay done.
 - **Test.** `tests/resume/test_old_journals.py`.
+- **Found later, by reading.** A marker folder of 0.2.0 that held a noted file was not doubted, so the run skipped its work and did not ask. Now a folder is
+  let off only if the new run has changed something in it.

@@ -17,7 +17,7 @@ The last column is from a run with that rule taken out of `fills.py`.
 
 ## A resume that finds a cache warmer
 
-In [`resume_keeps_reader_of_whole_cache.sh`](../../tests/open_bugs/scripts/resume_keeps_reader_of_whole_cache.sh), an edit makes the script fill
+In `resume_keeps_reader_of_whole_cache`, [since fixed](../bugs/resume-kept-an-inner-reader-of-a-cache.md), an edit makes the script fill
 one more key. The done task has summed the cache, and the resume gives 1.5 for 4.5. Its twin's task calls `cells.area(1)` in place of
 `cells.total()`, and is right. Each has only read a dict, which leaves no trace. To put the cache in fingerprints would run all the twin's
 calls again. So a run that keeps results names each module whose cache this run or an earlier one has filled.

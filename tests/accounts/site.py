@@ -17,7 +17,7 @@ class Person:
 
     def __init__(self, folder, uid, python):
         self.uid, self.python, self.home = uid, python, folder / f"home-{uid}"
-        self.cluster = self.home / "basin.credential"
+        self.gid, self.cluster = uid, self.home / "basin.credential"
         self.env = {"HOME": str(self.home), "TESSEL_HOME": f"{self.home}/.tessel"}
         self.env |= {"LOGNAME": str(uid), "TMPDIR": str(folder / "tmp"), "TESSEL_PROGRESS": "off"}
         self.work = self.home / "work"
@@ -26,7 +26,7 @@ class Person:
             os.chown(own, uid, uid)
 
     def start_program(self, *words):
-        ids = f"--reuid={self.uid}", f"--regid={self.uid}", "--clear-groups"
+        ids = f"--reuid={self.uid}", f"--regid={self.gid}", "--clear-groups"
         env = self.env | {"TESSEL_CLUSTER": str(self.cluster)}
         return Command(["setpriv", *ids, *words], folder=self.work, env=env)
 

@@ -39,6 +39,27 @@ def test_a_program_in_a_session_of_its_own_ends(hides, root, ann):
             wait_until(lambda: not is_alive(model), "the model to end")
 
 
+def test_a_node_that_hears_no_head_serves_no_account_until_it_does(folder, root, ann):
+    patch = "from tessel.node import branches\nbranches._LEASE_TICKS = 50\n"
+    patch += "from tessel.cli import main\nexit(main())"
+    with root.running("--nodes=2", "--slots=1"):
+        root.admit(ann), root.tessel("down")
+        nodes = [
+            root.start_program(root.python, "-c", patch, "node", f"--name=node{n}") for n in "01"
+        ]
+        with nodes[0], nodes[1], root.start("head") as head, ann.start_script(DETACHING) as run:
+            run.wait_for(lambda: any(ann.home.glob("signs/model-*")), "the model")
+            psutil.Process(head.pid).suspend()
+
+            def is_served():
+                pids = (int(sign.name.split("-")[1]) for sign in ann.home.glob("signs/*"))
+                return any(map(psutil.pid_exists, pids))
+
+            wait_until(lambda: not is_served(), "the model to end")
+            psutil.Process(head.pid).resume()
+            run.wait_for(is_served, "the model to start again")
+
+
 def test_older_records_do_not_bring_a_credential_back(root, ann):
     with root.running("--nodes=2", "--slots=1"):
         root.admit(ann)

@@ -8,7 +8,10 @@ import urllib.request
 
 import numpy as np
 
+from tessel.net.cluster import Cluster
+from tessel.protocol.heads import Survey
 from tests.accounts.site import refused, succeeded
+from tests.cluster.heads import with_client
 from tests.support.commands import wait_until
 
 #: It leaves its secret in a value, a large value, a file, a scratch file and its output, and waits.
@@ -226,6 +229,19 @@ def test_root_keeps_no_data_in_a_folder_that_an_account_has_made_for_it(folder, 
         assert not os.listdir(data)
 
 
+def test_the_owner_leaves_room_while_an_account_is_admitted(root, ann):
+    def rooms():
+        seen = with_client(Cluster(root.cluster), lambda heads: heads.ask(Survey(nodes=True)))
+        return {node.status.room for node in seen.nodes}
+
+    with root.running("--nodes=2", "--slots=1", "--store-size=80MB"):
+        assert rooms() == {60_000_000}
+        root.admit(ann)
+        wait_until(lambda: rooms() == {45_000_000}, "the owner's room to shrink")
+        root.tessel("revoke", ann.uid)
+        wait_until(lambda: rooms() == {60_000_000}, "the owner's room to grow")
+
+
 def test_an_account_that_fills_the_stores_leaves_room_for_the_others(root, ann):
     source = """
         import os, tessel
@@ -255,3 +271,16 @@ def test_an_accounts_share_leaves_its_results_their_second_copies(root, ann):
         with ann.start_script(source) as run:
             assert run.wait() == 1 and "all done" in run.stderr, str(run)
         root.tessel("drain", "node0")
+
+
+def test_tasks_have_the_group_that_their_script_has_changed_to(folder, root, ann):
+    (folder / "passwd").write_text(f"root:x:0:0::/:\nann:x:61001:61001::{ann.home}:\n")
+    (folder / "group").write_text("team:x:61601:ann\n")
+    mounts = "".join(f"mount --bind {folder}/{name} /etc/{name}; " for name in ("passwd", "group"))
+    (ann.work / "study.py").write_text("import os, tessel\nprint(tessel.task(os.getgid)())")
+    with root.running("--nodes=2", "--slots=1"):
+        root.admit(ann), root.tessel("down")
+        up = f"{mounts}{root.python} -m tessel up"
+        succeeded(root.start_program("unshare", "-m", "sh", "-ec", up))
+        ann.gid = 61601
+        assert ann.tessel("run", "study.py") == "61601\n"

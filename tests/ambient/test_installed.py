@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.cases import Case, check_case, check_goes, lines_named, read_table
+from tests.support.cases import Case, as_advised, check_case, check_goes, lines_named, read_table
 from tests.support.clusters import running_cluster
 from tests.support.scripts import (
     EMBEDDED,
@@ -116,19 +116,18 @@ def test_resume_minds_a_first_callers_choice_but_not_a_warmer_cache(site, tmp_pa
 
 
 @pytest.mark.parametrize("cells", [(2, 0), (0, 2), (0, 0)], ids=str)
-def test_resume_names_a_cache_that_it_did_not_compare(cells, site, tmp_path):
+def test_resume_keeps_a_call_that_only_looks_up_a_key(cells, site, tmp_path):
     for count in cells:
         script = f"""
             import sys; sys.path.append({str(site)!r})
             import mesh, tessel
             areas = [*map(mesh.area, range({count}))]
-            tessel.sync(tessel.task(lambda: mesh.area(1))())
+            print(tessel.sync(tessel.task(lambda: mesh.area(1))()))
             raise RuntimeError
         """
         write_files(tmp_path, {SCRIPT: script})
         outcome = EMBEDDED.run(tmp_path)
-        is_due = any(cells) and outcome.report["skipped"] > 0
-        assert ("the caches of mesh" in outcome.stderr) == is_due, str(outcome)
+        assert outcome.stdout == "1.5\n", str(outcome)
     assert outcome.report["skipped"] == 1
 
 
@@ -189,7 +188,8 @@ def test_same_command_waits_for_a_task_that_changed_a_setting(site, tmp_path):
     """
     write_files(tmp_path, {SCRIPT: script})
 
-    stopped, outcome = EMBEDDED.run(tmp_path), EMBEDDED.run(tmp_path)
+    stopped = EMBEDDED.run(tmp_path)
+    outcome = EMBEDDED.run(tmp_path, env=as_advised(stopped))
 
     assert stopped.stdout == "" and "the same command again" in stopped.stderr, str(stopped)
     assert outcome.stdout == "[(0, 0), (0, 2), (1, 0), (1, 4)] 2\n", str(outcome)
@@ -241,19 +241,21 @@ def test_tasks_first_change_on_the_side_stops_the_job_and_is_then_right(method, 
     """
     write_files(tmp_path, {SCRIPT: script})
 
-    stopped, outcome = EMBEDDED.run(tmp_path), EMBEDDED.run(tmp_path)
+    stopped = EMBEDDED.run(tmp_path)
+    outcome = EMBEDDED.run(tmp_path, env=as_advised(stopped))
 
     assert stopped.stdout == "" and "the same command again" in stopped.stderr, str(stopped)
     assert_same(ORACLE.run(tmp_path), outcome)
 
 
-def test_resume_repeats_a_reader_of_a_cache_that_is_warmer(site, tmp_path):
+@pytest.mark.parametrize("reader", ["total_area()", "Survey().total", "add_up(0)"])
+def test_resume_repeats_a_reader_of_a_cache_that_is_warmer(reader, site, tmp_path):
     for cells in 2, 3:
         script = f"""
             import sys; sys.path.append({str(site)!r})
             import mesh, tessel
             own = sum(map(mesh.area, range({cells})))
-            print(tessel.sync(tessel.task(lambda: mesh.total_area())()) == own)
+            print(tessel.sync(tessel.task(lambda: mesh.{reader})()) == own)
             raise RuntimeError
         """
         write_files(tmp_path, {SCRIPT: script})

@@ -30,8 +30,9 @@ def test_the_far_end_of_a_connection_has_an_account_while_it_is_open(monkeypatch
             assert accounts.peer_account(near) is None
 
 
+@pytest.mark.parametrize("fixed_port", [0, 7700])
 def test_a_cluster_with_no_tls_takes_no_connection_that_another_account_carries(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, fixed_port
 ):
     async def dial():
         door, port = await connection.listen((LOOPBACK, 0), ours, wire.ToHead, lambda _: None)
@@ -41,7 +42,7 @@ def test_a_cluster_with_no_tls_takes_no_connection_that_another_account_carries(
             door.cancel()
 
     cluster = Cluster(tmp_path / "c")
-    cluster.save(Settings(heads=[HeadPlan("head0")]))
+    cluster.save(Settings(heads=[HeadPlan("head0", port=fixed_port)]))
     ours = cluster.credentials()
     asyncio.run(dial())
     monkeypatch.setattr(connection, "peer_account", lambda sock: os.geteuid() + 1)

@@ -116,7 +116,7 @@ def test_jobs_are_listed_and_discarded_by_their_owners(cluster):
     assert "no unfinished job matches" in refusal("cancel", *where, name)
     with pytest.raises(wire.Fenced, match="discarded"):
         with_client(Cluster(cluster.folder), lambda client: client.fence(theirs))
-    assert "node0 joined" in tessel("logs", *where, "head0", "-n", 1000)
+    assert "node0 joined" in tessel("logs", *where, "head0", "-n", 10**8)  # It is shared.
     assert "discarded" in tessel("logs", *where, ours.id[:8])
     assert "no log mentions it" in refusal("logs", *where, "node99")
 

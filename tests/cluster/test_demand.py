@@ -283,3 +283,20 @@ def test_the_mpi_example_outlives_a_node_and_two_allocations_in_one_run(
         assert command.stdout == expected.stdout and "nan" not in expected.stdout
         gate.shutdown(socket.SHUT_RDWR)
     assert read_files(work) == expected.files and len([*work.glob("archive/*/*.txt")]) == 8
+
+
+def test_a_run_starts_again_by_itself_for_a_call_that_cannot_run_apart(study):
+    text = """
+import tessel
+
+@tessel.task
+def count():
+    return (number for number in range(3))
+
+print(*count())
+"""
+    (study.folder / "study.py").write_text(text)
+    words = "run", "--slurm", "--mem=1000 -c 2", "--max-nodes", 2, "study.py"
+    with Command([TESSEL, *words], folder=study.folder) as command:
+        assert (command.wait(), command.stdout) == (0, "0 1 2\n"), str(command)
+        assert "the run is undone and starts again" in command.stderr

@@ -143,3 +143,34 @@ def test_a_job_that_the_only_head_has_lost_does_not_silently_start_again(tmp_pat
                     cluster.up()
                 assert script.wait() and "lost the records" in script.stderr, str(script)
             assert cluster.runner.run(work, options=["--fresh"]).status == 0
+
+
+def test_a_lost_job_is_recognised_in_the_folder_that_it_has_moved_to(tmp_path):
+    write_files(work := tmp_path / "work", {SCRIPT: COUNTER, "state": b""})
+    with running_cluster(tmp_path / "c", 2, 1) as cluster:
+        assert "stop here" in cluster.runner.run(work).stderr
+        cluster.down()
+        shutil.rmtree(cluster.folder / "data/head0")
+        cluster.up()
+        (work / "go").touch()
+        outcome = cluster.runner.run(moved := work.rename(tmp_path / "moved"))
+        assert outcome.status and "lost the records" in outcome.stderr, str(outcome)
+        wait_until(lambda: cluster.status()["jobs"], "the head's sweep")
+        tessel("discard", "--cluster", cluster.folder, "--any-user", job_of(cluster)["id"])
+        assert cluster.runner.run(moved).status == 0
+
+
+def test_a_lost_job_is_recognised_while_all_its_nodes_are_down(tmp_path):
+    write_files(work := tmp_path / "work", {SCRIPT: COUNTER, "state": b""})
+    with running_cluster(tmp_path / "c", 2, 1) as cluster:
+        assert "stop here" in cluster.runner.run(work).stderr
+        cluster.down()
+        shutil.rmtree(cluster.folder / "data/head0")
+        (work / "go").touch()
+        there = "--cluster", cluster.folder
+        nodes = [[TESSEL, "node", *there, "--slots=1", "--name", name] for name in "ab"]
+        with Command([TESSEL, "head", *there]), Command(nodes[0]), Command(nodes[1]):
+            outcome = cluster.runner.run(work)
+            assert outcome.status and "lost the records" in outcome.stderr, str(outcome)
+            assert cluster.runner.run(work, options=["--fresh"]).status == 0
+            assert cluster.runner.run(work).status == 0

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tessel.launch.network import lasting_ports
 from tessel.net.cluster import LOOPBACK
@@ -112,8 +113,11 @@ def test_a_repeated_append_succeeds_but_a_different_or_skipping_one_does_not(hea
 def test_a_late_copy_of_a_fresh_open_cannot_discard_a_later_run(heads, name):
     async def scenario(client):
         request = wire.OpenJob(name, "ann", True, b"token", None)
-        opened = await client.ask(request)
-        assert await client.ask(request) == opened
+        opened = (await client.ask(request)).job
+        again = (await client.ask(request)).job
+        # That count is the cluster's, and a head raises it at any time, as when it settles.
+        assert again.departures >= opened.departures
+        assert again == replace(opened, departures=again.departures)
         later = await client.open_job(name, "ann", fresh=False)
         assert isinstance(await client.ask(request), wire.Found)
         await client.fence(later)

@@ -7,9 +7,11 @@ import pytest
 from tessel.head.return_rules import Start, Wait, decide, sponsors
 from tessel.launch.etcd import find_etcd
 from tessel.protocol.heads import Standing
-from tests.cluster.heads import Heads
+from tests.cluster.heads import Heads, kill, members, refusal
 from tests.cluster.test_head_disks import Ledger
-from tests.support.commands import tessel, wait_until
+from tests.support.clusters import running_cluster
+from tests.support.commands import TESSEL, Command, tessel, wait_until
+from tests.support.scripts import write_files
 
 
 def test_heads_that_were_given_up_rejoin_and_never_outvote_the_recovered_one(etcd, tmp_path):
@@ -105,3 +107,36 @@ def test_an_etcd_that_loses_writes_when_alone_is_not_recovered_with(etcd, tmp_pa
         heads.start(0).wait_for_problem(0, "tessel recover")
         tessel("recover", "--cluster", heads.cluster.path, "--from", "head0")
         heads.wait_for_problem(0, "3.4.21 or later")
+
+
+SLOW_COPY = """
+    import os, sys, time
+    if "tessel.cli.members" in sys.orig_argv:
+        from tessel.head.etcd_member import EtcdMember
+
+        def prepare_alone(member, at_full_speed=EtcdMember.prepare_alone):
+            os.mkdir(hold := os.path.dirname(__file__) + "/hold")
+            while os.path.exists(hold):
+                time.sleep(0.02)
+            at_full_speed(member)
+
+        EtcdMember.prepare_alone = prepare_alone
+"""
+
+
+def test_up_waits_for_a_recovery_that_is_under_way(etcd, tmp_path, monkeypatch):
+    write_files(tmp_path / "site", {"sitecustomize.py": SLOW_COPY})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"))
+    with running_cluster(tmp_path / "c", 2, 1, ["--heads", "3"]) as cluster:
+        there, before = ("--cluster", cluster.folder), members(cluster)
+        cluster.down()
+        for name in "head1", "head2":
+            shutil.rmtree(before[name]["data_dir"])
+        assert "recover --from head0" in refusal("up", *there)
+        tessel("recover", *there, "--from", "head0")
+        wait_until((hold := tmp_path / "site/hold").exists, "the recovery to begin")
+        kill(members(cluster)["head1"])  # Its successor has not heard the order.
+        with Command([TESSEL, "up", *there]) as up:
+            up.wait_for(lambda: "--from" in members(cluster)["head1"]["problem"], "its complaint")
+            hold.rmdir()
+            assert up.wait() == 0, str(up)

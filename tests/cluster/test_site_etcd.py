@@ -1,17 +1,21 @@
 """A site's etcd that asks for a password."""
 
 import asyncio
+import contextlib
+import hashlib
 import json
 import ssl
 
 import pytest
 
 from tessel.launch.network import lasting_ports
-from tessel.net.cluster import LOOPBACK
+from tessel.net.cluster import LOOPBACK, Cluster
 from tessel.records.gateway import Gateway
 from tessel.records.store import StoreUnavailable
-from tests.cluster.heads import refusal
+from tests.cluster.heads import refusal, with_client
+from tests.support.clusters import running_cluster
 from tests.support.commands import Command, tessel, wait_until
+from tests.support.scripts import write_files
 
 LOGIN = {"name": "root", "password": "a: b"}
 
@@ -75,3 +79,31 @@ def test_a_wrong_password_is_named_and_can_be_corrected(url, tmp_path):
         assert "is ready" in tessel("up", *where)
     finally:
         tessel("down", *where)
+
+
+def test_the_records_do_not_confirm_a_guess_at_a_variable(url, tmp_path):
+    (tmp_path / "login").write_text("root:a: b")
+    script = "import os, tessel\nprint(tessel.task(os.urandom)(8))\nexit(1)"
+    write_files(work := tmp_path / "work", {"script.py": script})
+    options = ["--etcd", url, "--etcd-login", tmp_path / "login"]
+    with running_cluster(tmp_path / "cluster", 2, 1, options) as cluster:
+        first, same, other = (cluster.runner.run(work, env={"PIN": pin}).stdout for pin in "778")
+        assert first == same != other
+        [job] = cluster.status()["jobs"]
+        ledger = b"".join(with_client(Cluster(cluster.folder), lambda heads: heads.read(job["id"])))
+    guess = hashlib.blake2b(b"PIN=7", digest_size=8, key=job["id"].encode()).digest()
+    assert b"PIN" in ledger and guess not in ledger
+
+
+def test_a_token_from_before_a_restore_is_given_up(url):
+    async def read_twice():
+        gateway = Gateway([url], ssl.create_default_context(), LOGIN)
+        gateway._token = "abcdefgh.1000000"  # etcd waits until its log is that long.
+        with contextlib.suppress(StoreUnavailable):
+            await gateway.call("kv/range", {"key": b"any"}, seconds=1)
+        try:
+            return await gateway.call("kv/range", {"key": b"any"})
+        finally:
+            await gateway.close()
+
+    assert "header" in asyncio.run(read_twice())

@@ -440,6 +440,44 @@ def test_parties_run_at_the_same_time(name, cluster, tmp_path):
     assert {"arrived-0", "arrived-1"} <= outcome.files.keys()
 
 
+def test_only_the_maker_of_a_matrix_that_calls_sort_is_moved_to_the_script(cluster, tmp_path):
+    source = """
+        import scipy.sparse as sp
+        @task
+        def assemble():
+            return sp.csr_array(([1e16, -1e16, 1.0], [2, 1, 0], [0, 3]))
+        largest = task(lambda A: (A.max(), os.getpid()))
+        total = task(lambda A: ((A @ [1, 1, 1]).sum(), os.getpid()))
+        A = assemble()
+        results = [largest(A) for _ in range(2)]
+        results += [total(A) for _ in range(2)]
+        print([(float(value), pid == os.getpid()) for value, pid in sync(results)])
+    """
+    write_files(tmp_path, {SCRIPT: with_imports(textwrap.dedent(source))})
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.stdout == f"{[(1e16, False)] * 2 + [(0.0, False)] * 2}\n", str(outcome)
+
+
+def test_calls_that_hand_a_module_on_do_not_wait_for_its_lists(cluster, tmp_path):
+    source = """
+        import settings
+        def step(module, n):
+            meet(n)
+            return module.DT
+        @task
+        def run(state: ReadWrite[list], n):
+            state.append(step(settings, n))
+        for n, state in enumerate(settings.members):
+            settings.results.append(run(state, n))
+        print(settings.members)
+    """
+    settings = "DT, results, members = 3, [], [[], []]\ndef count():\n    return len(results)\n"
+    script = with_imports(MEET + textwrap.dedent(source))
+    write_files(tmp_path, {SCRIPT: script, "settings.py": settings})
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.stdout == "[[3], [3]]\n", str(outcome)
+
+
 def test_a_large_key_of_a_cache_does_not_go_with_other_calls(cluster, tmp_path):
     source = """
         class Grid:

@@ -9,7 +9,7 @@ from tests.support.scripts import SCRIPT, write_files
 SOURCE = """
 import os, time
 from pathlib import Path
-from tessel import ReadWriteFile, task, untracked
+from tessel import ReadWriteFile, sync, task, untracked
 
 untracked("../failed"), untracked("../hold"), untracked("../ahead")
 
@@ -28,6 +28,10 @@ def check():
     Path("../failed").touch()
     raise FloatingPointError("the model blew up")
 
+try:  # Only the first failure keeps the versions from before it.
+    sync(task(int)("no number"))
+except ValueError:
+    pass
 for year in range(4):
     run_year("restart", year)
     if year == 1:

@@ -5,9 +5,10 @@ import re
 import pytest
 
 from tessel.worker import late_writes
+from tessel.worker.files import read_once
 from tests.promises.snippets import run
 from tests.support.clusters import running_cluster
-from tests.support.scripts import write_files
+from tests.support.scripts import EMBEDDED, write_files
 
 
 def test_a_writer_in_a_session_of_its_own_is_awaited(cluster, tmp_path):
@@ -100,6 +101,23 @@ def test_the_thread_of_joblibs_pool_is_no_writer(cluster, tmp_path):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.status == 0 and b"[0, 1, 2]" in outcome.files["log"][1], str(outcome)
+
+
+def test_joblibs_pool_may_remove_its_folder_between_calls(cluster, tmp_path):
+    body = """
+        import joblib, numpy as np
+
+        @task
+        def member(m):
+            state = np.ones(400_000) * m
+            return float(sum(joblib.Parallel(2)(joblib.delayed(np.sum)(state) for _ in range(4))))
+
+        for m in range(3):
+            print(tessel.sync(member(m)))
+            time.sleep(0.5)
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert (outcome.status, outcome.stdout) == (0, "0.0\n1600000.0\n3200000.0\n"), str(outcome)
 
 
 def test_an_archive_is_closed_before_the_collector_can_close_its_file(cluster, tmp_path):
@@ -323,6 +341,58 @@ def test_a_server_in_each_worker_keeps_a_log(cluster, tmp_path):
     assert list(map(int, outcome.files["log"][1].split())) == list(range(20))
 
 
+def test_the_shortest_call_waits_for_the_server_that_it_has_woken(cluster, tmp_path):
+    slow = SERVER.replace("echo $text;", "sleep 0.02;").replace(
+        "int(server.stdout.readline())", "1"
+    )
+    write_files(tmp_path, {"site-packages/service.py": slow})
+    body = """
+        sys.path.append(os.path.abspath("site-packages"))
+        import service
+
+        @task
+        def member(m):
+            return service.ask(m)
+
+        print(sum([member(m) for m in range(20)]))
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "20\n" and outcome.report["executed"] == 20, str(outcome)
+    assert list(map(int, outcome.files["log"][1].split())) == list(range(20))
+
+
+def test_a_servers_rows_come_before_a_later_calls_that_retires_with_them(cluster, tmp_path):
+    write_files(tmp_path, {"site-packages/service.py": SERVER})
+    body = """
+        sys.path.append(os.path.abspath("site-packages"))
+        import service
+
+        @task(timeout=120)  # It gets a unit of its own.
+        def hold(mark):
+            while not os.path.exists(mark):
+                time.sleep(0.01)
+
+        @task
+        def member(before):
+            return service.ask(before + 1)
+
+        @task
+        def note(before):
+            with open("log", "a") as log:
+                print(before + 1, file=log)
+            return before + 1
+
+        hold(mark := tessel.untracked(os.path.abspath("mark")))
+        last = -1
+        for _ in range(10):
+            last = member(last)
+        task(lambda _: os.mkdir(mark))(note(last))
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 0, str(outcome)
+    assert list(map(int, outcome.files["log"][1].split())) == list(range(11))
+
+
 @pytest.mark.parametrize("mode", "aw")
 def test_a_timers_write_is_not_lost_with_a_call_that_runs_again(cluster, tmp_path, mode):
     body = f"""
@@ -499,13 +569,18 @@ def test_a_program_that_computes_for_ever_is_let_off(cluster, tmp_path):
     assert outcome.status == 0 and "has left sh running" in outcome.stderr, str(outcome)
 
 
-KILLED = """
-    import psutil, threading
+SAVER = """
+    import time
 
     def save(asked, saved, log):
         asked.wait(600)
         print("late", file=log, flush=True)
         saved.set(), time.sleep(600)
+"""
+KILLED = """
+    sys.path.append(os.path.abspath("site-packages"))
+    import psutil, threading
+    from saver import save
 
     @task(timeout=60)  # It gets a unit of its own, and each worker gets one.
     def start(marks):
@@ -535,14 +610,29 @@ KILLED = """
 """
 
 
-@pytest.mark.parametrize("deed", ["worker", "node", "write"])
-def test_a_helper_is_not_lost_in_silence_with_its_worker(tmp_path, deed):
+def lose_helper(tmp_path, module, deed):
+    write_files(tmp_path / "work", {module: SAVER})
     with running_cluster(tmp_path / "cluster", nodes=3, slots=1) as cluster:
         nodes = [str(node["pid"]) for node in cluster.status()["nodes"]]
         args = deed, late_writes.__name__, *nodes
         outcome = run(cluster.runner, tmp_path / "work", KILLED, args=args)
     notice = r"start \(\S*script.py:\d+\) left saver running, which was lost with its worker"
-    assert (outcome.status, len(re.findall(notice, outcome.stderr))) == (1, 1), str(outcome)
+    assert len(re.findall(notice, outcome.stderr)) == 1, str(outcome)
+    return outcome
+
+
+@pytest.mark.parametrize("deed", ["worker", "node", "write"])
+def test_a_helper_is_not_lost_in_silence_with_its_worker(tmp_path, deed):
+    outcome = lose_helper(tmp_path, "saver.py", deed)
+    is_named = "what it wrote to notes" in outcome.stderr
+    assert (outcome.status, is_named) == (1, deed == "write"), str(outcome)
+
+
+@pytest.mark.parametrize("deed", ["worker", "node", "write"])
+def test_a_librarys_lost_helper_stops_the_job_only_if_it_wrote(tmp_path, deed):
+    outcome = lose_helper(tmp_path, "site-packages/saver.py", deed)
+    is_refused = "saver running, which wrote notes" in outcome.stderr
+    assert bool(outcome.status) == is_refused == (deed == "write"), str(outcome)
 
 
 def test_a_task_whose_helper_is_lost_runs_in_the_script(cluster, tmp_path):
@@ -619,6 +709,185 @@ def test_a_file_written_just_before_the_end_stops_the_job(cluster, tmp_path):
     assert outcome.status and "late was written after that task" in outcome.stderr, str(outcome)
 
 
+def test_a_row_in_an_output_is_not_lost_in_silence(cluster, tmp_path):
+    body = """
+        import threading
+
+        def save(gate, done):
+            open(gate).close()
+            open("run/late", "a").write("row")
+            open(done, "w").close()
+
+        @task
+        def model(gate, done):
+            threading.Thread(target=save, args=[gate, done], daemon=True).start()
+
+        @task
+        def step(run: tessel.ReadWriteDir):
+            pass
+
+        os.mkfifo(gate := tessel.untracked(os.path.abspath("gate")))
+        os.mkfifo(done := tessel.untracked(os.path.abspath("done")))
+        os.mkdir("run")
+        tessel.sync([step("run"), model(gate, done)])
+        open(gate, "w").close()
+        open(done).close()
+        while True:
+            time.sleep(0.05), tessel.sync(tessel.put(0))
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status and "late was written after that task" in outcome.stderr, str(outcome)
+
+
+def test_a_task_whose_thread_python_would_join_runs_in_the_script(cluster, tmp_path):
+    body = """
+        import threading
+
+        def save():
+            if os.getpid() != int(sys.argv[2]):
+                threading.Event().wait(600)
+            open("notes", "w").close()
+
+        @task
+        def start():
+            if patience := sys.modules.get(sys.argv[1]):
+                patience.IDLE_SECONDS = 1
+            threading.Thread(target=save).start()
+
+        sys.argv.append(str(os.getpid()))
+        tessel.sync(start())
+    """
+    outcome = run(cluster.runner, tmp_path, body, args=["tessel.worker.patience"])
+    assert outcome.status == 0 and "notes" in outcome.files, str(outcome)
+
+
+def test_a_server_that_is_no_daemon_may_stay(cluster, tmp_path):
+    body = """
+        import socket, threading
+
+        def answer(listener):
+            with listener, listener.accept()[0] as client:
+                client.sendall(b"42")
+
+        @task
+        def serve():
+            if patience := sys.modules.get(sys.argv[1]):
+                patience.IDLE_SECONDS = 1
+            listener = socket.create_server(("127.0.0.1", 0))
+            threading.Thread(target=answer, args=[listener]).start()
+            return listener.getsockname(), os.getpid()
+
+        address, pid = tessel.sync(serve())
+        print(socket.create_connection(address).recv(2), pid == os.getpid())
+    """
+    outcome = run(cluster.runner, tmp_path, body, args=["tessel.worker.patience"])
+    assert (outcome.status, outcome.stdout) == (0, "b'42' False\n"), str(outcome)
+
+
+def test_a_trials_helper_adds_no_row(cluster, tmp_path):
+    pytest.importorskip("yaml")
+    body = """
+        import threading, yaml
+
+        def later(m, marks):
+            while not os.path.exists(marks):
+                threading.Event().wait(0.5)
+            with open("log", "a") as log:
+                print(m, file=log)
+            os.mkdir(f"{marks}/{m}-{os.getpid()}")
+
+        @task
+        def member(m, marks):
+            threading.Thread(target=later, args=[m, marks], daemon=True).start()
+            return yaml.safe_dump([m])
+
+        marks = tessel.untracked(os.path.abspath("marks"))
+        for m in range(4):
+            tessel.sync(member(m, marks))
+        os.mkdir(marks)
+        time.sleep(1)  # For any other threads than the calls' own.
+        while len({name[0] for name in os.listdir(marks)}) < 4:
+            time.sleep(0.01)
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    rows = outcome.files["log"][1].split()
+    assert outcome.status == 0 and len(rows) == len(set(rows)), str(outcome)
+
+
 def test_a_row_added_just_before_the_end_arrives(cluster, tmp_path):
     outcome = write_just_before_the_end(cluster, tmp_path, "a")
     assert (outcome.status, outcome.files.get("late", "  ")[1]) == (0, b"row"), str(outcome)
+
+
+def test_a_helper_outlasts_its_workers_last_call(cluster, tmp_path):
+    body = """
+        import threading
+
+        def save(marks):
+            while not os.listdir(marks):
+                threading.Event().wait(1)
+            os.mkdir(f"{marks}/saved")
+
+        @task
+        def start(marks):
+            threading.Thread(target=save, args=[marks], daemon=True).start()
+            sys.modules[sys.argv[1]].READ_ONCE.is_spent = True  # As when a cached file changes.
+
+        os.mkdir(marks := tessel.untracked(os.path.abspath("marks")))
+        tessel.sync(start(marks))
+        os.mkdir(f"{marks}/go")
+        while "saved" not in os.listdir(marks):
+            time.sleep(0.01)
+    """
+    outcome = run(cluster.runner, tmp_path, body, args=[read_once.__name__])
+    assert outcome.status == 0, str(outcome)
+
+
+@pytest.mark.parametrize(
+    ("helper", "stops"),
+    [
+        ("multiprocessing.Process(target=threading.Event().wait, args=[999], daemon=True)", False),
+        ("multiprocessing.Process(target=monitor, daemon=True)", True),
+        ("threading.Thread(target=monitor, daemon=True)", True),
+    ],
+)
+def test_only_a_users_helper_stops_a_job_by_ending_with_a_gpu_call(
+    helper, stops, tmp_path, monkeypatch
+):
+    body = f"""
+        import multiprocessing, threading
+
+        def monitor():
+            threading.Event().wait(999)
+
+        @task(gpus=1)
+        def train():
+            {helper}.start()
+
+        tessel.sync(train())
+    """
+    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", "0,1")
+    outcome = run(EMBEDDED, tmp_path, body)
+    assert outcome.status == stops, str(outcome)
+    assert ("which was lost with its worker" in outcome.stderr) == stops
+
+
+def test_a_pools_unfinished_work_is_not_lost_with_a_gpu_call(tmp_path, monkeypatch):
+    body = """
+        import multiprocessing, threading
+
+        def save(begun):
+            begun.set()
+            threading.Event().wait(999)
+
+        @task(gpus=1)
+        def train():
+            pool = multiprocessing.Pool(1, save, [begun := multiprocessing.Event()])
+            pool.apply_async(print)
+            begun.wait()
+
+        tessel.sync(train())
+    """
+    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", "0,1")
+    outcome = run(EMBEDDED, tmp_path, body)
+    assert outcome.status and "which was lost with its worker" in outcome.stderr, str(outcome)

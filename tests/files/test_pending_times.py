@@ -92,3 +92,18 @@ def test_a_tasks_program_sees_the_times_that_the_script_will(tmp_path, between):
     """
     outcome = run(EMBEDDED, tmp_path, body)
     assert outcome.stdout == "[True, True, True]\n", str(outcome)
+
+
+def test_a_librarys_look_at_a_synced_outputs_time_reruns_no_done_task(tmp_path):
+    lines = """
+import reader
+@task
+def load(path: ReadFile):
+    return reader.load(path), os.urandom(8)
+write("restart")
+barrier()
+print(load("restart"))
+"""
+    study = Study(EMBEDDED, tmp_path)
+    write_files(study.work, LIBRARY)
+    assert study.run(lines + FAIL, status=1).stdout == study.run(lines).stdout != ""

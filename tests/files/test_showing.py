@@ -7,7 +7,7 @@ import pytest
 
 from tests.support.commands import wait_until
 from tests.support.scripts import ORACLE, SCRIPT, assert_same, read_files, write_files
-from tests.support.stores import stores_of
+from tests.support.stores import await_seals, stores_of
 
 PRELUDE = """
 import os, shutil, time
@@ -98,6 +98,7 @@ last("out/last")
         assert (work / "out/large").read_text() == "b" * 2_000_000
         running.interrupt()
         assert running.wait() != 0
+    await_seals(work)
     made = {"out", "out/small", "out/large", "out/folder", "out/folder/inside", "out/moved"}
     assert set(read_files(work)) == {SCRIPT, *made}
 

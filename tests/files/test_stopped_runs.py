@@ -75,6 +75,7 @@ def test_old_file_is_back_soon_after_a_kill(cluster, work):
         assert not (work / "state").exists()
         running.kill()
     wait_until((work / "state").is_file, "the old file")
+    await_seals(work)
     assert sorted(read_files(work)) == [SCRIPT, "state"]
     assert (work / "state").read_text() == "0"
 

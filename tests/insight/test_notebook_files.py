@@ -2,8 +2,9 @@
 
 import pytest
 
+from tessel.script.start.notebook_names import own_path
 from tests.insight.test_notebooks import SETUP, kernel
-from tests.support.commands import tessel, wait_until
+from tests.support.commands import Command, tessel, wait_until
 
 NAMED = {"JPY_SESSION_NAME": "study.ipynb"}
 TASKS = """
@@ -36,6 +37,18 @@ def test_a_cell_leaves_its_files_to_the_user(tmp_path):
         (tmp_path / "out1").write_text("edited")
         cell = notebook.run("print(os.path.exists('out0'), read('out1'))")
     assert cell.stdout == "False edited\n"
+
+
+def test_a_task_does_not_list_outputs_that_were_deleted_between_cells(tmp_path):
+    (tmp_path / "out").mkdir()
+    with kernel(tmp_path) as notebook:
+        notebook.run(SETUP + TASKS)
+        notebook.run("@task\ndef names(folder: tessel.ReadDir): return sorted(os.listdir(folder))")
+        notebook.run("for n in range(4): write(f'out/{n}', 'old')")
+        for number in range(4):
+            (tmp_path / f"out/{number}").unlink()
+        cell = notebook.run("write('out/1', 'new')\nprint(names('out'))")
+    assert cell.stdout == "['1']\n"
 
 
 def test_a_file_that_cannot_be_published_holds_up_no_other(tmp_path):
@@ -98,6 +111,19 @@ def test_what_the_next_kernel_does_not_make_again_returns(tmp_path, cell):
             shut_down(notebook)
     assert (tmp_path / "result").read_text() == "1"
     assert (tmp_path / "figure").exists()
+
+
+def test_a_file_returns_if_the_same_cells_do_other_work(tmp_path):
+    (work := tmp_path / "work").mkdir()
+    for name in "wet", "dry":
+        (tmp_path / "config").write_text(name)
+        with kernel(work, **NAMED) as notebook:
+            notebook.run("name = open('../config').read()")
+            notebook.run(SETUP)
+            notebook.run("open(f'{name}.out', 'w').close()")
+            if name == "dry":
+                shut_down(notebook)
+    assert {path.name for path in work.glob("*.out")} == {"wet.out", "dry.out"}
 
 
 def test_a_kernel_whose_first_call_was_refused_does_not_finish_the_job(tmp_path):
@@ -169,3 +195,90 @@ def test_an_interrupted_cells_task_holds_up_no_later_cells_files(tmp_path):
         assert notebook.finish(request).error == "KeyboardInterrupt"
         notebook.run("write('later', '1');")
         assert (tmp_path / "later").read_text() == "1"
+
+
+def test_a_shutdown_does_not_commit_lines_that_ran_ahead(tmp_path):
+    with kernel(tmp_path, **NAMED) as notebook:
+        notebook.run(SETUP)
+        notebook.start("held('started', 'go'); pathlib.Path('done').touch()")
+        wait_until((tmp_path / "done").exists, "the marker")
+        notebook.manager.shutdown_kernel(restart=True)
+        notebook.manager.start_kernel()
+    await_cluster_end()
+    with kernel(tmp_path, **NAMED) as notebook:
+        notebook.run(SETUP)
+        assert not (tmp_path / "done").exists()
+
+
+@pytest.mark.parametrize(
+    ("opening", "line_ahead"),
+    [
+        ("pass", "pass"),
+        ("pass", "log.write('done')"),
+        ("pass", "write('done', ''); open('done').close()"),
+        ("done = np.memmap('done', 'i1', 'w+', shape=2); done[0] = 1", "done[1] = 1"),
+    ],
+)
+def test_a_later_cell_is_not_ahead_of_an_interrupted_one(opening, line_ahead, tmp_path):
+    with open(tmp_path / "server.log", "w") as log, kernel(tmp_path, log, **NAMED) as notebook:
+        notebook.run(SETUP + TASKS)
+        notebook.run(f"log = open('log', 'a'); write('result', 'made'); {opening}")
+        cell = f"held('started', 'go'); {line_ahead}; raise KeyboardInterrupt"
+        notebook.finish(notebook.start(cell))
+        notebook.run("pathlib.Path('figure').touch(); log.write('drawn'); write('later', '1');")
+        notebook.manager.shutdown_kernel(restart=True)
+        notebook.manager.start_kernel()
+    await_cluster_end()
+    with kernel(tmp_path, **NAMED) as notebook:
+        notebook.run(SETUP)
+        for name in "result", "log", "figure", "later":
+            assert (tmp_path / name).exists() == (line_ahead == "pass")
+
+
+@pytest.mark.parametrize("has_silent_request", [False, True])
+def test_an_interrupted_cells_files_are_left_to_the_user_as_its_tasks_end(
+    has_silent_request, tmp_path
+):
+    with kernel(tmp_path) as notebook:
+        notebook.run(SETUP + TASKS)
+        request = notebook.start("""
+            import threading
+            from tessel.script import engine
+            sign = pathlib.Path(tessel.untracked('published'))
+            def tell():
+                while engine.current._files._table.entries:
+                    time.sleep(0.01)
+                sign.touch()
+            write('out', 'made'), held('started', 'go'), write('out', 'made again')
+            threading.Thread(target=tell, daemon=True).start()
+            raise KeyboardInterrupt
+        """)
+        notebook.finish(request)
+        if has_silent_request:
+            notebook.finish(notebook.start("1", silent=True))
+        (tmp_path / "go").touch()
+        wait_until((tmp_path / "published").exists, "the file")
+        (tmp_path / "out").unlink()
+        assert notebook.run("print(os.path.exists('out'))").stdout == "False\n"
+
+
+def test_an_ipython_that_a_notebook_starts_is_another_job(tmp_path):
+    with kernel(tmp_path, **NAMED) as notebook:
+        notebook.run(SETUP + TASKS)
+        cell = notebook.run("""
+            import subprocess, sys
+            write('out', 'made')
+            text = "import tessel; print(tessel.task(abs)(-1))"
+            subprocess.run([sys.executable, "-m", "IPython", "-c", text], check=True)
+            print(read('out'))
+        """)
+    assert cell.stdout.endswith("made\n")
+
+
+def test_a_kernel_has_no_name_that_it_has_only_inherited(monkeypatch):
+    with Command(["sleep", "inf"], env=NAMED) as outer:
+        monkeypatch.setenv("JPY_PARENT_PID", str(outer.pid))
+        monkeypatch.setenv("JPY_SESSION_NAME", "study.ipynb")
+        wait_until(lambda: own_path() is None, "the outer kernel's start")
+        monkeypatch.setenv("JPY_SESSION_NAME", "own.ipynb")
+        assert own_path() == "own.ipynb"

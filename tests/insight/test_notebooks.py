@@ -45,8 +45,8 @@ class Notebook:
     def __init__(self, manager, client):
         self.manager, self._client = manager, client
 
-    def start(self, code):
-        return self._client.execute(textwrap.dedent(code), stop_on_error=False)
+    def start(self, code, silent=False):
+        return self._client.execute(textwrap.dedent(code), silent, stop_on_error=False)
 
     def finish(self, request):
         cell = Cell()
@@ -97,6 +97,12 @@ def notebook(tmp_path):
 def test_a_seed_from_before_the_first_call_is_not_ignored(notebook):
     notebook.run("np.random.seed(5)\n@task\ndef draw():\n    return np.random.rand()")
     assert notebook.run("tessel.sync(draw())").result == "0.22199317108973948"
+
+
+def test_a_tasks_setting_is_foreseen_though_another_cell_has_the_import(notebook):
+    notebook.run("import csv")
+    notebook.run("@task\ndef add():\n    csv.register_dialect('bars', delimiter='|')\n    return 1")
+    assert notebook.run("add()\nprint(csv.get_dialect('bars').delimiter)").stdout == "|\n"
 
 
 def test_tasks_from_cells_run_on_workers(notebook):

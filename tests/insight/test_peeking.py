@@ -145,3 +145,31 @@ def test_a_file_that_is_written_anew_is_followed_from_its_start(text, tmp_path):
     log.write_bytes(text)
     assert (news(), news()) == (text, b"")
     tails.close()
+
+
+def test_links_are_followed_and_a_full_folder_is_not_replaced(cluster, tmp_path):
+    links = """
+    @task
+    def link(to, out: WriteFile):
+        os.symlink(to, out)
+
+    link("small.txt", "latest"), link("nowhere", "dangling")
+    """
+    job = Job(tmp_path, cluster.runner, {SCRIPT: STUDY + links})
+    (job.control / "hold").touch()
+
+    def fetch(*words):
+        words = [TESSEL, "fetch", "--cluster", cluster.folder, SCRIPT, *words]
+        while "as it is written" in (outcome := ended(Command(words, folder=job.folder)))[2]:
+            pass
+        return outcome
+
+    with job.runner.start(job.folder) as script:
+        script.wait_for(lambda: fetch("latest", tmp_path / "copy")[0] == 0, "the link")
+        assert not (tmp_path / "copy").is_symlink() and (tmp_path / "copy").read_text() == "small"
+        script.wait_for(lambda: f"no {job.folder}/nowhere" in fetch("dangling", "-")[2], "a word")
+        assert fetch("folder", tmp_path)[0] == 0
+        assert "remove it, or name another place" in fetch("folder", tmp_path)[2]
+        assert "name a file in it" in fetch("folder", "-")[2]
+        (job.control / "hold").unlink()
+        assert script.wait() == 0

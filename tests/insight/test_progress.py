@@ -222,3 +222,31 @@ def test_a_failure_that_is_run_again_is_not_told(tmp_path):
         outcome = running.finish()
     assert (outcome.status, outcome.stdout) == (0, "made\n"), str(outcome)
     assert "Error" not in outcome.stderr
+
+
+def test_an_error_in_a_part_of_a_sum_is_not_named_before_the_earliest_is_known(tmp_path):
+    sums = """
+    import numpy as np
+
+    def checked():
+        return np.errstate(all="raise")
+
+    @task
+    def strict(total: Accumulate[np.ndarray], row, terms):
+        for term in terms:
+            with checked():
+                total[row] += np.full(50_000, term)
+
+    total = np.zeros((2, 50_000))
+    for number in range(400):
+        if number == 50:
+            strict(total, 1, [1e308] * 2)
+        strict(total, 0, [np.inf, -np.inf] if number == 60 else [1.0])
+    await_file("release")
+    """
+    write_files(tmp_path, {"script.py": SCRIPT + sums})
+    with EMBEDDED.start(tmp_path) as running:
+        running.wait_for(lambda: "tessel.replay_rows" in running.stderr, "the failure")
+        (tmp_path / "release").touch()
+        stderr = running.finish().stderr
+    assert "overflow" in stderr and "invalid" not in stderr

@@ -78,7 +78,10 @@ def same_values(story):
 def nothing_lost(story):
     left, originals = story["left"], story["originals"]
     for look in story["looks"]:
-        if changed := sorted(path for path in left if look.get(path) != left[path]):
+        # A script that ends by its own error takes the marker away, after `left` was read.
+        has_failed = story["runs"][0]["harm"] == "fail"
+        stayed = [path for path in left if not (has_failed and path.startswith(MARKER))]
+        if changed := sorted(path for path in stayed if look.get(path) != left[path]):
             yield f"a run in another folder took or changed {changed}"
     for number, run in enumerate(story["runs"]):
         if run["status"] == 0:
@@ -95,7 +98,9 @@ def nothing_lost(story):
                 one for one in left.items() if not _was_made_again(one[0], run, originals)
             ]
             for path, text in [*originals.items(), *only_copies]:
-                if text not in run["kept"] and not path.startswith(MARKER):  # That is Tessel's.
+                # A script that ends by itself, as before that refusal, takes the marker away.
+                is_spent = path.startswith(MARKER) and run["change"] == "stage off"
+                if text not in run["kept"] and not is_spent:
                     yield f"run {number} stopped, and {text!r} of {path} is nowhere"
 
 

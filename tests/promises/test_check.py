@@ -32,6 +32,7 @@ RERUN_FAULTS = {
     "lone head": "old_lone_head_disk wipe_lone_head lose_records_under_load",
     "ends": "interrupt_at_end kill_at_end interrupt_embedded_at_end kill_embedded_at_end",
     "studies": "fail_study stop_study",
+    "trials": "harm_telling_trial harm_idle_trial",
 }
 LOCAL_FAULTS = "kill_worker kill_node pause_node kill_script kill_master move_script"
 LIMIT_FAULTS = "limit_open_files flip_bit_in_marks limit_store_size flood_standard_error"

@@ -145,7 +145,7 @@ def test_no_process_is_left_behind_though_a_task_is_running(testbed, held, endin
             wait_until(lambda: set(testbed.processes()) == members, "the master and workers to end")
     for member in testbed.members:
         member.kill(alone=True)
-    assert testbed.processes() == []
+    wait_until(lambda: not testbed.processes(), "every process to follow its parent")
 
 
 @pytest.fixture

@@ -1,8 +1,11 @@
 """Tasks of every sort outlast their master's pause, start once, and have their effects once."""
 
 import contextlib
+import ctypes
 import json
+import os
 import signal
+import socket
 
 import psutil
 import pytest
@@ -90,6 +93,7 @@ SCRIPT = """
 """
 FILES = {"script.py": SCRIPT, "forcing": "forcing\n", "restart": "a leg\n", "log": "before\n"}
 NAMES = ["accumulate", "chain", "field", "model", "scratch", "undeclared"]
+PIDFD_OPEN, PIDFD_GETFD = 434, 438
 
 
 class Job:
@@ -186,5 +190,29 @@ def test_a_paused_master_takes_what_had_ended_before_the_nodes_missed_it(job):
         job.let_tasks_end()
         lines = processes[1].net_connections
         wait_until(lambda: all(one.status != "ESTABLISHED" for one in lines()), "all to hang up")
+        send(processes, signal.SIGCONT)
+        job.check(run)
+
+
+def lose_what_is_unread(process):
+    """Empty its connections, as when a break takes what was on its way."""
+    call = ctypes.CDLL(None).syscall
+    handle = call(PIDFD_OPEN, process.pid, 0)
+    for line in process.net_connections():
+        if (copy := call(PIDFD_GETFD, handle, line.fd, 0)) < 0:
+            pytest.skip("another process's sockets are out of reach")
+        with socket.socket(fileno=copy) as sock, contextlib.suppress(OSError):
+            while sock.recv(2**20, socket.MSG_DONTWAIT):
+                pass
+    os.close(handle)
+
+
+def test_standard_error_that_was_lost_on_its_way_is_sent_again(job):
+    with job.under_way() as (run, processes):
+        send(processes, signal.SIGSTOP)
+        job.let_tasks_end()
+        lines = processes[1].net_connections
+        wait_until(lambda: all(one.status != "ESTABLISHED" for one in lines()), "all to hang up")
+        lose_what_is_unread(processes[1])
         send(processes, signal.SIGCONT)
         job.check(run)

@@ -132,6 +132,10 @@ def simulate(marks):
 
 print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
 """
+READ_AS_A_FILE = AWAITED.replace("import signal", "import ctypes, signal").replace(
+    "signal.sigwait([signal.SIGTERM])",
+    "os.read(ctypes.CDLL(None).signalfd(-1, bytes([255] * 128), 0), 128)",
+)
 FORKED = AWAITED.replace("SIGTERM", "SIGALRM")
 TRAPPED = SWALLOWED.replace("mkdir", "trap exit TERM; mkdir").replace(
     "exec sleep 600", "while sleep 0.01; do :; done"
@@ -180,7 +184,7 @@ int main(int count, char **words) {
         AFTER_THE_SAME_SIGNAL.replace("START", "subprocess.getoutput"),
         AFTER_THE_SAME_SIGNAL.replace("START", "os.system"),
         *(UNWAITED.replace("START", start) for start in (READ_TO_THE_END, ORPHANED)),
-        IN_A_POOL,
+        *(IN_A_POOL, READ_AS_A_FILE),
     ],
     ids=[
         "raised",
@@ -195,6 +199,7 @@ int main(int count, char **words) {
         "unwaited",
         "orphaned",
         "in-a-pool",
+        "signalfd",
     ],
 )
 def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path, source):
@@ -207,8 +212,51 @@ def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path, source):
     assert outcome.stdout == "again\n", str(outcome)
 
 
-@pytest.mark.parametrize("limit", ["", "ulimit -t 600; "], ids=["free", "limited"])
-def test_a_program_that_is_killed_again_and_again_is_never_believed(limit, cluster, tmp_path):
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+def test_a_static_program_that_is_told_to_stop_runs_again(cluster, tmp_path):
+    model = """
+        #include <signal.h>
+        #include <stdio.h>
+        #include <sys/stat.h>
+        #include <unistd.h>
+        static void stop(int number) { _exit(0); }
+        int main(int count, char **words) {
+            char mark[4096];
+            signal(SIGTERM, stop);
+            sprintf(mark, "%s/%d", words[1], getpid());
+            mkdir(mark, 0700);
+            return pause();
+        }
+    """
+    body = """
+import subprocess
+
+@task
+def simulate(marks):
+    return "again" if os.listdir(marks) else subprocess.call(["./model", marks])
+
+print(simulate(tessel.untracked(sys.argv[1])))
+"""
+    (marks := tmp_path / "marks").mkdir()
+    write_files(work := tmp_path / "work", {"script.py": HEADER + body, "model.c": model})
+    subprocess.run(["cc", "-static", "model.c", "-o", "model"], cwd=work, check=True)
+    with cluster.runner.start(work, args=[marks]) as script:
+        script.wait_for(lambda: os.listdir(marks), "the program")
+        os.kill(int(os.listdir(marks)[0]), signal.SIGTERM)
+        outcome = script.finish()
+    assert outcome.stdout == "again\n", str(outcome)
+
+
+@pytest.mark.parametrize(
+    ("limit", "sent"),
+    [
+        ("", signal.SIGKILL),
+        ("ulimit -t 600; ", signal.SIGTERM),
+        ("ulimit -t 600; ", signal.SIGKILL),
+    ],
+    ids=["free", "limited", "limited-and-killed"],
+)
+def test_a_program_that_is_killed_again_and_again_is_never_believed(limit, sent, cluster, tmp_path):
     (marks := tmp_path / "marks").mkdir()
     source = SWALLOWED.replace("not os.listdir(marks)", "len(os.listdir(marks)) < 4")
     source = source.replace("sh -c", f"{limit}sh -c")
@@ -219,7 +267,7 @@ def test_a_program_that_is_killed_again_and_again_is_never_believed(limit, clust
             script.wait_for(lambda: set(os.listdir(marks)) - killed, "the program")
             (program,) = set(os.listdir(marks)) - killed
             killed.add(program)
-            os.kill(int(program), signal.SIGTERM if limit else signal.SIGKILL)
+            os.kill(int(program), sent)
         outcome = script.finish()
     assert outcome.stdout == "again\n", str(outcome)
 

@@ -117,6 +117,45 @@ def test_a_mapped_output_that_finds_no_room_is_no_crash(cramped, tmp_path):  # n
     assert outcome.stdout == "1000\n", str(outcome)
 
 
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+@pytest.mark.parametrize("linking", [[], ["-static"]], ids=["dynamic", "static"])
+def test_a_handled_bus_error_is_a_full_disk_too(cramped, tmp_path, linking):  # noqa: F811
+    model = """
+        #include <fcntl.h>
+        #include <setjmp.h>
+        #include <signal.h>
+        #include <string.h>
+        #include <sys/mman.h>
+        #include <unistd.h>
+        static sigjmp_buf before;
+        static void give_up(int number) { siglongjmp(before, 1); }
+        int main(int count, char **words) {
+            int file = open("work", O_RDWR | O_CREAT, 0644), size = count > 1 ? 60000000 : 1000;
+            ftruncate(file, size), signal(SIGBUS, give_up);
+            if (sigsetjmp(before, 1))
+                return ftruncate(file, 0), 1;
+            return !memset(mmap(0, size, PROT_WRITE, MAP_SHARED, file, 0), 1, size);
+        }
+    """
+    body = """
+        import subprocess
+
+        @task
+        def simulate(marks):
+            filling = [] if os.listdir(marks) else ["fill"]
+            os.makedirs(os.path.join(marks, "tried"), exist_ok=True)
+            return subprocess.run(["./model", *filling]).returncode
+
+        print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+    """
+    write_files(work := tmp_path / "work", {"model.c": model})
+    if subprocess.run(["cc", "-w", *linking, "model.c", "-o", "model"], cwd=work).returncode:
+        pytest.skip("needs a static C library")
+    (marks := tmp_path / "marks").mkdir()
+    outcome = run(cramped, work, body, args=[marks])
+    assert outcome.stdout == "0\n", str(outcome)
+
+
 def test_a_mapping_past_a_files_end_is_still_the_programs_own_error(cluster, tmp_path):
     body = """
         import subprocess

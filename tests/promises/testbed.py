@@ -56,6 +56,7 @@ def descendants(process, recursive=True):
 def tagged_processes(tag):
     """Return the live processes that descend from one started with this `_TAG`."""
     found = []
+    psutil.process_iter.cache_clear()  # Its entry for a reused id is an earlier process's.
     for process in psutil.process_iter():
         with contextlib.suppress(psutil.Error):
             if process.pid != os.getpid() and process.environ().get(_TAG) == tag:

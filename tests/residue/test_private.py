@@ -9,7 +9,7 @@ import textwrap
 import psutil
 import pytest
 
-from tests.support.cases import lines_named, with_imports
+from tests.support.cases import as_advised, lines_named, with_imports
 from tests.support.clusters import running_cluster
 from tests.support.scripts import (
     EMBEDDED,
@@ -63,7 +63,7 @@ def study(body, before="", calls="[member(m) for m in range(1, 7)]"):
 def check_verdict(runner, tmp_path, files, *, stops):
     expected, outcome = run_with_oracle(runner, tmp_path, files)
     assert (AGAIN in outcome.stderr) == stops, str(outcome)
-    outcome = runner.run(tmp_path / "work") if stops else outcome
+    outcome = runner.run(tmp_path / "work", env=as_advised(outcome)) if stops else outcome
     assert (outcome.status, outcome.stdout) == (0, expected.stdout), str(outcome)
 
 
@@ -89,7 +89,7 @@ def test_it_stops_once_and_is_then_right(name, cluster, tmp_path):
     assert stopped.status == 1 and AGAIN in stopped.stderr, str(stopped)
     assert (SCRIPT, DEPENDENT[name][SCRIPT].count("\n")) in lines_named(stopped.stderr)
     assert expected.stdout.startswith(stopped.stdout)
-    again = cluster.runner.run(tmp_path / "work")
+    again = cluster.runner.run(tmp_path / "work", env=as_advised(stopped))
     assert (again.status, again.stdout) == (0, expected.stdout), str(again)
 
 
@@ -197,7 +197,7 @@ def test_a_loss_during_a_trial_changes_no_verdict(victim, step, tmp_path):
             outcome = cluster.runner.run(folder) if victim == "script" else running.finish()
         assert (AGAIN in outcome.stderr) == (step != "1"), str(outcome)
         assert "not checked" not in outcome.stderr
-        outcome = cluster.runner.run(folder) if step != "1" else outcome
+        outcome = cluster.runner.run(folder, env=as_advised(outcome)) if step != "1" else outcome
     assert (outcome.status, outcome.stdout) == (0, "[6, 6]\n"), str(outcome)
 
 

@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from tests.residue.test_private import AGAIN, HELD, check_verdict, study
+from tests.support.cases import as_advised
 from tests.support.clusters import running_cluster
 from tests.support.machines import Machines, require_machines
 from tests.support.scripts import EMBEDDED, write_files
@@ -129,7 +130,7 @@ def test_a_trial_whose_gpus_are_gone_stops_the_job_with_no_verdict(tmp_path):
         outcome = EMBEDDED.run(tmp_path, **way)
         assert ("a trial of fill" in outcome.stderr) == (not devices), str(outcome)
     way["env"]["CUDA_VISIBLE_DEVICES"] = "0"
-    assert AGAIN in EMBEDDED.run(tmp_path, **way).stderr
+    way["env"] |= as_advised(EMBEDDED.run(tmp_path, **way))
     assert EMBEDDED.run(tmp_path, **way).stdout == "3.0\n"
 
 
@@ -156,5 +157,5 @@ def test_a_loss_during_a_trial_on_two_nodes_changes_no_verdict(victim, step, tmp
             go.touch()
             outcome = cluster.runner.run(folder) if victim == "script" else running.finish()
         assert (AGAIN in outcome.stderr) == (step == "m"), str(outcome)
-        outcome = cluster.runner.run(folder) if step == "m" else outcome
+        outcome = cluster.runner.run(folder, env=as_advised(outcome)) if step == "m" else outcome
     assert (outcome.status, outcome.stdout) == (0, "[6, 6, 6, 6]\n"), str(outcome)

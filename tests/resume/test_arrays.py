@@ -2,6 +2,7 @@
 
 import pytest
 
+from tessel.script.start.software import may_use_variable
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 
 SOURCE = """
@@ -68,13 +69,22 @@ def test_a_chain_of_restarts_repeats_no_update(use, status, run, tmp_path):
     assert run(2) == (status, "+", "")
 
 
-@pytest.mark.parametrize(("shown", "second"), [("slot", (0, "+", "")), ("str(slot)", (1, "+", ""))])
+@pytest.mark.parametrize(
+    ("shown", "second"),
+    [("slot", (0, "+", "")), ("os.getpid(), str(slot)", (0, "+", "")), ("id(slot)", (1, "+", ""))],
+)
 def test_an_index_that_is_named_only_to_be_printed_makes_no_job(shown, second, run, tmp_path):
     index = 'os.environ.get("SLURM_ARRAY_TASK_ID", "1")'
     lines = f'slot = {index}\n    print("in", {shown})\n    step("state1")'
     write_files(tmp_path / "work", {SCRIPT: SOURCE.replace(f'step("state" + {index})', lines)})
     assert run(1, "stop") == (3, "+", "")
     assert run(2) == second
+
+
+@pytest.mark.parametrize(("call", "is_used"), [("log.info", False), ("logreg.set_params", True)])
+def test_only_a_loggers_methods_pass_for_printing(call, is_used, tmp_path):
+    write_files(tmp_path, {SCRIPT: f'{call}(int(os.environ["INDEX"]))'})
+    assert may_use_variable(tmp_path / SCRIPT, "INDEX") == is_used
 
 
 ROWS = """

@@ -142,8 +142,9 @@ def test_a_second_run_that_fails_no_further_on_has_it_tried_again(end, kills, cl
     ending = f"    if forcing != 1.5:\n        {end}"
     job = job_with(CATCHES["at the call"] + REST + ending, cluster, tmp_path)
     job.stop_part_way() if kills else job.run()
-    if kills and "grid" in end:
-        assert job.run()[0].status  # This one has made a further call.
+    if kills:
+        first, _ = job.run()
+        assert first.status and "the next will try" not in first.stderr, str(first)
     outcome, ran = job.run()
     assert outcome.status and not ran["download"], str(outcome)
     assert "the next will try download" in outcome.stderr
@@ -159,6 +160,23 @@ def test_it_stands_after_another_error(end, cluster, tmp_path):
     assert not resume(job)
     first, later = (job.control / "seen").read_text().splitlines()
     assert later == first
+
+
+def test_it_stands_while_each_run_fails_at_a_later_one_of_the_same_calls(cluster, tmp_path):
+    source = """
+    @task
+    def licensed(forcing, number):
+        assert not os.path.exists(f"{FOLDER}/{number}")
+        return forcing
+
+    sync([licensed(forcing, number) for number in range(3)])
+    """
+    job = job_with(CATCHES["at the call"] + source, cluster, tmp_path)
+    write_files(job.control, {"1": "", "2": ""})
+    for mended in "12":
+        assert job.run()[0].status
+        (job.control / mended).unlink()
+    assert not resume(job)
 
 
 @pytest.mark.parametrize("handler", ["raise", "sys.exit(2)", "os._exit(2)", "raise KeyError"])

@@ -143,23 +143,28 @@ for turn in "123":
     assert cluster.runner.run(work).stdout == "2\n2\n2\n"
 
 
-def test_a_program_that_asks_for_the_free_room_runs_again(stop, cluster):
+@pytest.mark.parametrize("program", ["df", "stat -f"])
+def test_a_program_that_asks_for_the_free_room_runs_again(stop, cluster, program):
     script = (
         'Path(tessel.untracked("../told")).write_bytes(subprocess.check_output("{}", shell=True))'
     )
-    work = stop(script.format("df . > /dev/null; echo $$"))
+    work = stop(script.format(f"{program} . > /dev/null; echo $$"))
     first = (work / "../told").read_text()
     assert cluster.runner.run(work).status == 0
     assert (work / "../told").read_text() != first
 
 
-def test_keep_asks_about_an_undeclared_output_after_a_lost_machine(stop, cluster):
-    work = stop('tessel.sync(tessel.task(os.system)("echo whole > out"))')
+@pytest.mark.parametrize("is_update", [False, True])
+def test_keep_asks_about_an_undeclared_output_after_a_lost_machine(stop, cluster, is_update):
+    work = stop(f'tessel.sync(tessel.task(os.system)("echo whole >{">" * is_update} out"))')
+    if is_update:
+        (work / "../stop").touch()
+        assert cluster.runner.run(work, options=["--keep"]).status == -9
     await_seals(work)
     (store,) = stores_of(work)
     index = Index.load(str(store))
-    index.runs[0].cache = "another boot"
+    index.runs[-1].cache = "another boot"
     index.save()
-    (store / "run-0/seal").unlink()
+    (store / f"run-{is_update:d}/seal").unlink()
     outcome = cluster.runner.run(work, options=["--keep"])
     assert "out may be incomplete" in outcome.stderr, str(outcome)

@@ -1,11 +1,12 @@
 """A resumed script makes its folders again, and must not meet the last run's."""
 
+import re
 import shutil
 
 import pytest
 
 from tests.files.test_second_runs import BEFORE, Study
-from tests.support.commands import TESSEL, tessel
+from tests.support.commands import TESSEL, tessel, wait_until
 from tests.support.scripts import Runner
 
 MEMBERS = """
@@ -66,6 +67,9 @@ def test_a_job_that_moved_and_was_then_lost_starts_from_its_first_files(tmp_path
         tessel("down", "--cluster", cluster)
         shutil.rmtree(cluster / "data/head0")
         tessel("up", "--cluster", cluster)
+        job = re.search(r"discard --any-user (\w+)", study.run(lines, status=1).stderr)[1]
+        wait_until(lambda: job in tessel("jobs", "--cluster", cluster), "the head's sweep")
+        tessel("discard", "--cluster", cluster, "--any-user", job)
         study.run(lines)
     finally:
         tessel("down", "--cluster", cluster)

@@ -26,7 +26,11 @@ def test_resume_survives_being_stopped_again(job):
 
 @pytest.mark.parametrize("all_get_one", [False, True])
 def test_hash_seed_matters_only_to_calls_that_get_a_set(all_get_one, job):
-    others = {"spin_up": 3, "step": 6, "add": 6} if all_get_one else {}
+    others = {"step": 6, "add": 6} if all_get_one else {}
+    # The script holds what `spin_up` made. If not, whether that is still stored is up to timing.
+    job.edit(SCRIPT, "total, states = np.zeros(3), []", "total, states, ics = np.zeros(3), [], []")
+    job.edit(SCRIPT, "states.append(spin_up(", "states.append(np.zeros(3)), ics.append(spin_up(")
+    job.edit(SCRIPT, "Settings(rate=0.1), history", "Settings(rate=0.1), history, ics[-1]")
     if not all_get_one:
         job.edit(SCRIPT, '{"co2", "ch4", "n2o", "o3"}', '{"co2"}')
     job.stop_part_way(env={"PYTHONHASHSEED": "1"})

@@ -159,3 +159,40 @@ print(tessel.sync(sizes))
     with running_cluster(tmp_path / "cluster", 2, 2, ["--store-size", "1GB"]) as cluster:
         second = cluster.runner.run(work)
     assert (second.status, second.stdout) == (0, "[70, 50, 50, 0]\n"), str(second)
+
+
+def test_a_resume_with_room_does_not_ask_for_objects_that_were_let_go(tmp_path):
+    script = """
+import gc
+gc.set_threshold(10**9)
+
+class Model:
+    def __init__(self, is_in_a_cycle):
+        self.owner = self if is_in_a_cycle else None
+
+@tessel.task
+def run(model: tessel.ReadWrite):
+    model.state = os.urandom(4000)
+
+@tessel.task
+def check(model):
+    raise FloatingPointError
+
+for member in range(4):
+    model = Model(is_in_a_cycle=member == 0)
+    try:
+        member and check(model)
+    except FloatingPointError:
+        pass
+    run(model)
+    print(tessel.sync(tessel.task(lambda model: model.state[:4])(model)), flush=True)
+fields = [draw() for _ in range(8)]
+tessel.barrier()
+"""
+    write_files(work := tmp_path / "work", {SCRIPT: DRAWS + script})
+    with running_cluster(tmp_path / "cluster", 2, 1, ["--store-size", "24MB"]) as cluster:
+        first = cluster.runner.run(work)
+    assert first.status == 1 and first.stdout and "disks are full" in first.stderr, str(first)
+    with running_cluster(tmp_path / "cluster", 2, 1, ["--store-size", "1GB"]) as cluster:
+        second = cluster.runner.run(work)
+    assert second.status == 0 and second.stdout == first.stdout, str(second)

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 import pytest
 
 from tessel.node.stopwatch import Sample, Stopwatch
-from tessel.node.workers import WorkerPool
+from tessel.node.workers import WorkerPool, _Worker
 
 
 @pytest.mark.parametrize(
@@ -26,7 +26,8 @@ def test_only_a_wait_for_the_nodes_disk_is_free(
         pool = WorkerPool(Mock(), tmp_path)
         pool.close()
         pool._pipes, pool._kill_task = [SimpleNamespace(stalled_seconds=0.0)], Mock()
-        worker, watch = Mock(timers={}), Stopwatch(20)
+        worker, watch = _Worker(0), Stopwatch(20)
+        worker.read_gauge = Mock()
         for second in range(200):
             sampler = Mock(take=Mock(return_value=Sample(second, state, 1.0, 0.0)))
             pool._watch_time(worker, 20, watch, sampler)

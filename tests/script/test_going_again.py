@@ -9,9 +9,17 @@ from pathlib import Path
 import pytest
 
 from tests.open_bugs.test_open_bugs import compare_with_oracle, no_process_left
-from tests.support.cases import STARTS_AGAIN, with_imports
+from tests.support.cases import AGREED, STARTS_AGAIN, with_imports
+from tests.support.clusters import running_cluster
 from tests.support.commands import TESSEL, Command, wait_until
-from tests.support.scripts import PYTHON, SCRIPT, assert_same, run_with_oracle, write_files
+from tests.support.scripts import (
+    EMBEDDED,
+    PYTHON,
+    SCRIPT,
+    assert_same,
+    run_with_oracle,
+    write_files,
+)
 
 TASKS = """
 @task
@@ -74,6 +82,11 @@ RIGHT = {
         except:
             print("skipped", flush=True)
     """,
+    "a manager": """
+        import multiprocessing
+        manager = multiprocessing.get_context("fork").Manager()
+        print(sync(draw(0)))
+    """,
     "two lines": """
         print(sync(draw(0)), flush=True)
         print(sync(draw(1)))
@@ -102,6 +115,36 @@ def test_one_command_gives_the_right_result(cluster, tmp_path, text):
     expected, actual = run_with_oracle(cluster.runner, tmp_path, script(text))
     assert_same(expected, actual)
     assert STARTS_AGAIN in actual.stderr
+
+
+def test_folders_have_the_times_that_the_first_go_was_told(cluster, tmp_path):
+    text = """
+        times = [os.stat(name).st_mtime_ns for name in ("emptied", "filled")]
+        os.remove("emptied/old"), Path("filled/new").touch()
+        print(sync(draw(0)), times)
+    """
+    write_files(tmp_path, script(text) | {"emptied/old": "", "filled/old": ""})
+    for name in "emptied", "filled":
+        os.utime(tmp_path / name, ns=(7, 7))
+    outcome = cluster.runner.run(tmp_path)
+    assert (outcome.status, outcome.stdout) == (0, "drawing 0\n0 [7, 7]\n"), str(outcome)
+
+
+@pytest.mark.parametrize(
+    "kind", ["threading.Thread", "multiprocessing.get_context('fork').Process"]
+)
+def test_a_helper_that_waits_for_a_later_line_is_not_waited_for(cluster, tmp_path, kind):
+    text = f"""
+        import multiprocessing, threading
+        is_over = multiprocessing.get_context("fork").Event()
+        (helper := {kind}(target=is_over.wait)).start()
+        print(sync(draw(0)))
+        is_over.set(), helper.join()
+    """
+    with no_process_left():
+        expected, first = run_with_oracle(cluster.runner, tmp_path, script(text))
+    assert first.status == 1 and "add --undo" in first.stderr, str(first)
+    assert_same(expected, cluster.runner.run(tmp_path / "work", env=AGREED))
 
 
 @pytest.mark.parametrize("choice", ["", "fresh", "keep"])
@@ -139,6 +182,32 @@ def test_output_that_cannot_be_joined_stops_once(cluster, tmp_path, line):
     assert (second.status, second.stdout.count("\n")) == (0, 3), str(second)
 
 
+def test_the_stop_names_the_flag_that_the_next_run_needs(cluster, tmp_path):
+    text = """
+        member = task(lambda n: next(NUMBERS) if n else 0)
+        for n in range(2):
+            print(sync(member(n)), time.time_ns(), flush=True)
+    """
+    write_files(tmp_path, script(text))
+    first = cluster.runner.run(tmp_path)
+    assert first.status == 1 and "prints it. To go on, add --undo" in first.stderr, str(first)
+    assert cluster.runner.run(tmp_path, env=AGREED).status == 0
+
+
+def test_a_stop_has_no_traceback_from_tasks_exit_handlers(cluster, tmp_path):
+    text = """
+        import atexit
+        sync(task(lambda: bool(atexit.register(print, "bye")))())
+        print(time.time_ns(), flush=True)
+        print(sync(draw(0)))
+        sync(task(time.sleep)(600))
+    """
+    write_files(tmp_path, script(text))
+    outcome = cluster.runner.run(tmp_path)
+    assert "cannot be joined" in outcome.stderr, str(outcome)
+    assert "atexit callback" not in outcome.stderr
+
+
 def test_input_that_was_read_stops_once_and_an_edit_makes_calls_parallel(cluster, tmp_path):
     files = script("sys.stdin.read()\nprint(sync(draw(0)))\nsys.exit(3)")
     write_files(tmp_path, files)
@@ -172,7 +241,82 @@ def test_an_earlier_commands_results_are_not_made_anew_unasked(cluster, tmp_path
     (tmp_path / "go").touch()
     second = cluster.runner.run(tmp_path)
     assert second.status == 1 and "made anew" in second.stderr, str(second)
-    assert cluster.runner.run(tmp_path).status == 0
+    assert "add --undo" in cluster.runner.run(tmp_path).stderr
+    assert cluster.runner.run(tmp_path, env=AGREED).status == 0
+
+
+SHOWN = {
+    "standard output": "print(value, flush=True)",
+    "standard output, in a run that cannot start again": "print(value, os.nice(1))",
+}
+
+
+@pytest.mark.parametrize("show", SHOWN.values(), ids=SHOWN)
+def test_a_result_that_was_shown_is_not_drawn_anew_unasked(cluster, tmp_path, show):
+    text = f"""
+        member = task(lambda n: next(NUMBERS) if n else time.time_ns())
+        for n in range(2):
+            value = sync(member(n))
+            {show}
+    """
+    write_files(tmp_path, script(text))
+    assert cluster.runner.run(tmp_path).status == 1
+    again = cluster.runner.run(tmp_path)
+    assert (again.status, again.stdout) == (1, "") and "add --undo" in again.stderr, str(again)
+    assert cluster.runner.run(tmp_path, env=AGREED).status == 0
+
+
+@pytest.mark.parametrize(
+    ("call", "folder"),
+    [("add", "home"), ("task(add)", "home"), ("task(add)", "base/lib")],
+)
+def test_a_row_that_no_undo_reaches_is_added_once(tmp_path, call, folder):
+    rows = tmp_path / folder / "rows"
+    text = f"add = lambda: print(1, file=open({str(rows)!r}, 'a'), flush=True)\n"
+    write_files(tmp_path / "work", script(f"{text}sync({call}())\ndraw(0)"))
+    rows.parent.mkdir(0o700, parents=True)
+    env = {"TESSEL_HOME": str(tmp_path / "home"), "PYTHONUSERBASE": str(tmp_path / "base")}
+    outcome = EMBEDDED.run(tmp_path / "work", env=env)
+    assert (outcome.status, rows.read_text()) == (1, "1\n"), str(outcome)
+
+
+def test_a_row_in_a_nodes_temporary_folder_is_added_once(tmp_path, monkeypatch):
+    (own := tmp_path / "nodes").mkdir()
+    text = f"sync(task(lambda: print(1, file=open('{own}/rows', 'a'), flush=True))())\ndraw(0)"
+    write_files(tmp_path / "work", script(text))
+    monkeypatch.setenv("TMPDIR", str(own))
+    with running_cluster(tmp_path / "cluster", nodes=2, slots=1) as cluster:
+        outcome = cluster.runner.run(tmp_path / "work", env={"TMPDIR": str(tmp_path / "work")})
+    assert (outcome.status, (own / "rows").read_text()) == (1, "1\n"), str(outcome)
+
+
+@pytest.mark.parametrize(
+    "look", ["os.path.exists('in/flag')", "os.listdir('in')", "open('in/flag').read()"]
+)
+def test_a_removal_during_the_run_is_not_taken_up(cluster, tmp_path, look):
+    text = f"""
+        {look}
+        print("seen", flush=True)
+        while os.path.exists("/proc/" + sys.argv[1]):
+            time.sleep(0.01)
+        draw(0)
+    """
+    write_files(tmp_path, script(text) | {"in/flag": ""})
+    with Command(["sleep", "inf"]) as gate, cluster.runner.start(tmp_path, args=[gate.pid]) as run:
+        run.wait_for(lambda: run.stdout, "the look")
+        (tmp_path / "in/flag").unlink()
+        gate.kill()
+        gate.wait()
+        outcome = run.finish()
+    assert outcome.status == 1 and "changed during" in outcome.stderr, str(outcome)
+
+
+@pytest.mark.parametrize("call", ["run", "task(run)"])
+def test_a_static_program_counts_as_an_effect(cluster, tmp_path, call):
+    build = ["cc", "-static", "-xc", "-", "-o", tmp_path / "static"]
+    subprocess.run(build, input=b"int main(void) {}", check=True)
+    write_files(tmp_path, script(f"run = lambda: os.system('./static')\nsync({call}())\ndraw(0)"))
+    assert "cannot start again" in cluster.runner.run(tmp_path).stderr
 
 
 def test_a_change_in_a_cache_folder_is_not_repeated(cluster, tmp_path):

@@ -21,6 +21,12 @@ def kinds():
     return typing.get_type_hints(functools.wraps(model)(lambda **settings: model(**settings)))
 print(kinds())
 """
+UNDEFINED = """
+@task
+def double(x: NeverImported):
+    return 2 * x
+print(double(2))
+"""
 BUFFER = """
 class Grid:
     def __init__(self):
@@ -47,8 +53,8 @@ print(log, pair)
 
 @pytest.mark.parametrize(
     ("minor", "source"),
-    [(14, PLACEHOLDER), (14, WRAPS), (12, BUFFER), (12, ALIAS)],
-    ids=["placeholder", "wraps", "buffer", "alias"],
+    [(14, PLACEHOLDER), (14, WRAPS), (14, UNDEFINED), (12, BUFFER), (12, ALIAS)],
+    ids=["placeholder", "wraps", "undefined", "buffer", "alias"],
 )
 def test_it_matches_the_oracle(minor, source, cluster, tmp_path):
     if sys.version_info < (3, minor):

@@ -6,6 +6,8 @@ from unittest import mock
 import pytest
 
 from tessel.core import adoptions
+from tessel.core.repeats import Repeats
+from tessel.core.step import Outbox
 from tessel.node import orphans
 from tessel.node.writer import PackWriter
 from tessel.protocol.nodes import Stop
@@ -100,6 +102,31 @@ def test_a_master_that_is_back_from_a_pause_finds_its_tasks_running(story):
     story.at(60)
     story.world.run.resume()
     assert story.finish() == 100 and not story.repeated
+
+
+@pytest.mark.parametrize("loss", [None, "before", "after"])
+def test_an_adopted_task_is_not_said_to_have_run_again(story, loss):
+    def as_if_outside(*arguments, went_outside, on_ran=Repeats.on_ran):
+        on_ran(*arguments, went_outside=True)
+
+    with (
+        mock.patch.object(Repeats, "on_ran", as_if_outside),
+        mock.patch.object(Outbox, "notify") as notify,
+    ):
+        story.begin(script(call("only", 100)))
+        story.at(10)
+        if loss == "before":
+            story.busy_node.kill()
+        story.at(30)
+        story.world.run.paused = True
+        story.at(60)
+        story.world.run.resume()
+        story.at(70)
+        if loss == "after":
+            story.busy_node.node.on_stopped({story.world.run.job.id: 1})
+        story.until(lambda: story.world.run.finished)
+    assert story.starts["only"] == 1 + bool(loss)
+    assert ("was run again" in str(notify.call_args_list)) == bool(loss)
 
 
 @pytest.mark.parametrize("silently", [False, True], ids=["killed", "its machine is lost"])

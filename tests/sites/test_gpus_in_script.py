@@ -25,9 +25,9 @@ def count():
     return seen()
 kept = []
 @task
-def in_program(stays=False):
+def in_program(stays=False, **more):
     code = f"import ctypes; print(ctypes.CDLL({os.environ['RUNTIME']!r}).devices()); open(0).read()"
-    program = subprocess.Popen([sys.executable, "-uc", code], stdin=-1, stdout=-1)
+    program = subprocess.Popen([sys.executable, "-uc", code], stdin=-1, stdout=-1, **more)
     found = int(program.stdout.readline())
     kept.append(program) if stays else program.communicate()
     return found
@@ -59,6 +59,7 @@ MIXED = {
     ),
     "a-bare-except": "try:\n    count.options(gpus=1)()  # here\nexcept:\n    pass",
     "a-helper-that-stays": "print(in_program.options(gpus=1)(stays=True))  # here",
+    "in-its-own-session": "print(in_program.options(gpus=1)(True, start_new_session=True))  # here",
 }
 
 

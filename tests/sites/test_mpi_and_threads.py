@@ -183,3 +183,13 @@ def test_timeout_ends_programs_in_other_process_groups(cluster, tmp_path):
     """
     pid = int(printed(cluster.runner, tmp_path, source))
     wait_until(lambda: not psutil.pid_exists(pid), "the program to end")
+
+
+@needs_mpi
+def test_a_bare_mpirun_keeps_out_of_the_folder_that_other_runs_share(cluster, tmp_path):
+    source = """
+    words = ["env", f"TMPDIR={os.getcwd()}/common", "mpirun", "-n", "1", "ls", "common"]
+    print(task(subprocess.check_output)(words, text=True))
+    """
+    files = {"common/others": ""}
+    assert printed(cluster.runner, tmp_path, source, AS_ROOT, files) == "others"

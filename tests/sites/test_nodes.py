@@ -1,7 +1,6 @@
 """`@task(nodes=N)`, with a real `mpirun`, on nodes that have their own host names and disks."""
 
 import json
-import os
 import signal
 import textwrap
 
@@ -9,6 +8,7 @@ import psutil
 import pytest
 
 from tests.cluster.heads import is_alive
+from tests.promises.testbed import send
 from tests.sites.test_resources import FOUR, WAYS, write
 from tests.support.cases import with_imports
 from tests.support.commands import tessel, wait_until
@@ -146,8 +146,7 @@ def test_losing_any_part_ends_every_rank_and_only_the_next_attempt_shows(lost, m
         node = psutil.Process(machines.nodes[found[lost.startswith("other")][1]].pid)
         doomed = {"node": [node], "machine": [node, *node.children(True)], "rank": ranks[1:]}
         for number in signal.SIGSTOP, signal.SIGKILL:
-            for process in reversed(doomed[lost.split()[1]]):
-                os.kill(process.pid, number)
+            send(reversed(doomed[lost.split()[1]]), number)
         outcome = running.finish()
     assert (outcome.status, outcome.stdout) == (0, "[]\n"), str(outcome)
     wait_until(lambda: not any(map(is_alive, ranks)), "the first attempt's ranks to end")
@@ -293,3 +292,20 @@ def test_a_lost_attempts_folder_goes_with_its_job(end, cluster, tmp_path):
     else:
         assert cluster.runner.run(tmp_path, options=["--fresh"] * (end == "fresh")).status == 0
     assert (own.exists(), others.exists()) == (False, True)
+
+
+def test_a_rank_finds_its_open_file_emptied_by_another_machines(machines, tmp_path):
+    source = """
+    print(*task(nodes=2)(ranks)(2, '''
+        after() { until [ -e $1 ]; do sleep 0.02; done; }
+        case $rank in
+            0) exec 3< table; read row <&3; touch opened; after emptied; echo $row $(cat <&3);;
+            1) after opened; : > table; touch emptied;;
+        esac
+    '''))
+    """
+    machines.start("a", "b")
+    files = {SCRIPT: with_imports(textwrap.dedent(RANKS + source)), "table": "1990\n1991\n"}
+    expected, actual = run_with_oracle(machines.cluster.runner, tmp_path, files, env=MPI_SETTINGS)
+    assert expected.stdout == "1990\n", str(expected)
+    assert_same(expected, actual)

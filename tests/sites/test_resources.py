@@ -306,4 +306,14 @@ def test_a_signal_that_only_the_nodes_ignore_reaches_a_tasks_program(tmp_path):
         cluster.down()
         with Command(["nohup", TESSEL, "up", "--cluster", cluster.folder]) as up:
             assert up.wait() == 0
-        assert cluster.runner.run(tmp_path / "work").stdout == "-1\n"
+        words = ["env", "--default-signal=HUP", TESSEL, "run", "--cluster", cluster.folder, SCRIPT]
+        with Command(words, folder=tmp_path / "work") as run:
+            assert (run.wait(), run.stdout) == (0, "-1\n"), str(run)
+
+
+def test_a_signal_that_the_script_began_by_ignoring_spares_a_tasks_program(cluster, tmp_path):
+    hang_up = 'print(tessel.sync(task(subprocess.call)(["sh", "-c", "kill -HUP $$"])))'
+    write(tmp_path, f"import signal\n{hang_up}\nsignal.signal(1, signal.SIG_DFL)\n{hang_up}")
+    words = ["nohup", TESSEL, "run", "--cluster", cluster.folder, "script.py"]
+    with Command(words, folder=tmp_path) as run:
+        assert (run.wait(), run.stdout) == (0, "0\n-1\n"), str(run)

@@ -36,6 +36,7 @@ from tests.support.scripts import (
 )
 
 STARTS_AGAIN = "the run is undone and starts again"
+AGREED = {"TESSEL_RESUME": "undo"}  #: Lets done calls run again, in the script.
 API = """import tessel
 from tessel import Accumulate, Read, ReadDir, ReadFile, ReadWrite, ReadWriteDir, ReadWriteFile
 from tessel import Write, WriteDir, WriteFile, barrier, put, scratch, sync, task
@@ -48,6 +49,15 @@ IMPORTS = {f"{name}.": f"import {name}\n" for name in MODULES.split()} | {
     "xr.": "import xarray as xr\n",
     "Path": "from pathlib import Path\n",
 }
+
+
+def as_advised(stopped):
+    """Return the variables with which a stopped run says to run the same command again."""
+    assert "the same command again (with --undo, if a line above asks" in stopped.stderr, str(
+        stopped
+    )
+    above = stopped.stderr.rpartition("if a line above asks")[0]
+    return AGREED if "if you add --undo, or set TESSEL_RESUME=undo" in above else {}
 
 
 def with_imports(source):

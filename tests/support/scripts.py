@@ -93,13 +93,19 @@ def read_files(folder):
     """Describe all that is under `folder`: a dict from relative path to (mode, content)."""
     files = {}
     for path in sorted(Path(folder).rglob("*")):
-        if "__pycache__" not in path.parts:
-            mode = path.lstat().st_mode
-            content = path.read_bytes() if stat.S_ISREG(mode) else None
-            if stat.S_ISLNK(mode):
-                content = os.readlink(path)
-            files[str(path.relative_to(folder))] = (stat.filemode(mode), content)
+        try:
+            if "__pycache__" not in path.parts:
+                files[str(path.relative_to(folder))] = _describe(path)
+        except FileNotFoundError:  # A killed run's watcher is removing its marker and its drafts.
+            if "/.tessel-" not in str(path):
+                raise
     return files
+
+
+def _describe(path):
+    mode = path.lstat().st_mode
+    content = path.read_bytes() if stat.S_ISREG(mode) else None
+    return stat.filemode(mode), os.readlink(path) if stat.S_ISLNK(mode) else content
 
 
 def run_with_oracle(runner, tmp_path, files, *, options=(), **how):

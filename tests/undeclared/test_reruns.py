@@ -81,6 +81,36 @@ SCRIPTS = {
             advance(state, name)
         print(state[0])
     """,
+    "an-input-from-the-first-unit-of-code-that-is-sent-anew": """
+        def after(mark):
+            while "oracle" not in tessel.__file__ and not os.path.exists(mark):
+                time.sleep(0.01)
+        @task
+        def advance(state: ReadWrite[list], name, mark=None):
+            state[:] = [state[0] + int(Path(name).read_text()), os.urandom(5000)]
+            if mark:
+                Path(mark).touch()
+        @task
+        def hold(state: ReadWrite[list], mark):
+            after(mark)
+        @task
+        def change(mark):
+            after(mark)
+            Path("forcing").write_text("2")
+        Path("other").write_text("1")
+        called, ran = (tessel.untracked(os.path.abspath(f"../{each}")) for each in "ab")
+        advance(state, "other")
+        sync(state)
+        hold(state, called)
+        change(ran)
+        for name in "other", "other", "other", "forcing":  # This is a new global.
+            advance(state, name)
+        advance(state, "other", ran)
+        task(os.mknod)(called)
+        print(state[0])
+        barrier()
+        os.remove(called), os.remove(ran)
+    """,
     "a-chain-that-takes-a-stale-result-halfway": """
         @task
         def read(name):

@@ -321,3 +321,49 @@ def test_a_read_waits_though_the_files_first_writer_has_retired(is_resumed, clus
         assert cluster.runner.run(tmp_path, stdin="stop").status == 1
     outcome = cluster.runner.run(tmp_path)
     assert (outcome.status, outcome.stdout) == (0, "xx\n"), str(outcome)
+
+
+HANDED_ON = """
+    import os, subprocess, time
+    from pathlib import Path
+    from control import pause, ran
+    from tessel import *
+
+    @task
+    def slow(flag, script):
+        while os.getpid() != script and not os.path.exists(flag):
+            time.sleep(0.01)
+
+    @task
+    def simulate():
+        Path("out").write_text("1990")
+        return "out"
+
+    @task
+    def analyse(_, flag):
+        ran("analyse")
+        time.sleep(0.02)  # A tick of the files' clock.
+        subprocess.run({command!r}.split())
+        Path(flag).touch()
+
+    flag = untracked(os.path.abspath("flag"))
+    {first}
+    analyse({between}(simulate()), flag)
+    barrier()
+    pause()
+    print(os.path.getmtime("out") == os.path.getmtime("copy"))
+"""
+
+
+@pytest.mark.parametrize(
+    ("command", "first", "between"),
+    [("sort -o copy out", "slow(flag, os.getpid())", ""), ("cp -p out copy", "", "sync")],
+)
+def test_a_tasks_file_has_a_new_time_and_its_reader_stays_done(
+    command, first, between, cluster, tmp_path
+):
+    source = HANDED_ON.format(command=command, first=first, between=between)
+    (job := Job(tmp_path, cluster.runner, {SCRIPT: source})).stop_part_way()
+    outcome, ran = job.finish()
+    assert not ran, outcome.stderr
+    assert outcome.stdout == f"{bool(between)}\n"

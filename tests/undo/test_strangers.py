@@ -371,6 +371,21 @@ def test_a_file_is_still_known_after_it_was_dated_or_moved_in(project, script, i
         project.run()
 
 
+@pytest.mark.parametrize("change", ["os.utime(away, (1, 1))", "os.chmod(away, 0o604)"])
+def test_an_input_comes_back_whole_from_an_untracked_folder(project, change):
+    script = f"""
+        status = os.stat("tas")
+        print(Path("tas").read_text(), status.st_mode, status.st_mtime_ns, flush=True)
+        os.replace("tas", away := Path(os.environ["CONTROL"], "tas"))
+        for _ in range(2):
+            with open(away, "a") as file:
+                file.write("more")
+            {change}
+    """
+    project.write(script, tas="300")
+    assert project.stop().stdout == project.run().stdout
+
+
 AWAY = """
 import mmap
 (away := Path(os.environ["CONTROL"], "away")).joinpath("deep").mkdir(parents=True, exist_ok=True)

@@ -4,17 +4,22 @@ One that a library registers as it is imported, or for its own globals, is about
 """
 
 import atexit
+import contextlib
+import functools
 import io
 import sys
+import threading
 from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient import patches
+from tessel.ambient.installed import importing
 from tessel.values import codec, hooks
 from tessel.values.modules import is_user_file
 
 #: Those of the running task.
 handlers: list[tuple[Callable[..., Any], tuple[Any, ...], dict[str, Any]]] = []
+_own: list[functools.partial[Any]] = []  # Those that libraries have registered for this process.
 _register, _unregister = atexit.register, atexit.unregister
 
 
@@ -22,16 +27,36 @@ def register(function: Any, /, *args: Any, **kwargs: Any) -> Any:
     caller = sys._getframe(1).f_code
     if is_user_file(caller.co_filename) or (args and caller.co_name != "<module>"):
         handlers.append((function, args, kwargs))
+    elif not importing.is_any_under_way():
+        _own.append(functools.partial(function, *args, **kwargs))
     return _register(function, *args, **kwargs)
 
 
 def unregister(function: Any, /) -> None:
     handlers[:] = [handler for handler in handlers if handler[0] != function]
+    _own[:] = [each for each in _own if each.func != function]
     _unregister(function)
 
 
 def watch() -> None:
     atexit.register, atexit.unregister = register, unregister
+
+
+def end_worker() -> bool:
+    """Run the methods of objects whose thread may have yet to write. Say if any ran.
+
+    Others mostly tidy up, which could pass for a late write.
+    """
+    due, _own[:] = [each for each in reversed(_own) if _has_thread(each.func)], []
+    for handler in due:
+        with contextlib.suppress(Exception):  # Python would only show it.
+            handler()
+    return bool(due)
+
+
+def _has_thread(method: Any) -> bool:
+    held = [owner := getattr(method, "__self__", None), *getattr(owner, "__dict__", {}).values()]
+    return any(isinstance(each, threading.Thread) and each.is_alive() for each in held)
 
 
 def end_task() -> None:

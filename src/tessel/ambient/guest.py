@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 import pickle
 import pkgutil
 import sys
@@ -15,7 +16,9 @@ from tessel.ambient import (
     generators,
     libraries,
     logged_warnings,
+    loggers,
     patches,
+    redirection,
     state,
 )
 from tessel.ambient.binding import Binding
@@ -38,6 +41,7 @@ from tessel.ambient.standard_input import Bait
 from tessel.ambient.tables import ABSENT, Snapshot
 from tessel.values import codec, errors, hooks, origin, threads
 from tessel.values._guard import Guard
+from tessel.values.modules import is_user_file
 from tessel.values.parts import is_stream
 from tessel.values.residue import Settings
 
@@ -75,6 +79,7 @@ class Guest:
         self._input = Bait()
         self._binding = Binding()
         exits.watch()
+        loggers.watch()
         seedings.watch()
         importing.listen(self._before_import)
         hooks.inspect_object = results.inspect
@@ -84,6 +89,7 @@ class Guest:
         """Forget what loading a program did: it sets variables, and a library may draw or seed."""
         self.state = None
         exits.handlers.clear()
+        loggers.forget()
         for generator in GENERATORS:
             generator.scramble()
 
@@ -125,6 +131,7 @@ class Guest:
                 self._threads = contents.threads
                 threads.limit(threads.loaded_pools(), self._threads, cores)
             self.on_state(contents.lent)
+            loggers.forget()
         self.state, self.cores = wanted, cores
 
     def _take_steps(
@@ -143,14 +150,24 @@ class Guest:
             self.state = self._taken = None
             taken.put_away()
         logged_warnings.end_task()
+        loggers.tell()
+        redirection.end_task()
         self._check_generators()
         self._input.check()
         exits.end_task()
         if not self._holds():
             self.state = None
+            self._tell_modules()
             self._tell_settings()
             self._tell_leftovers()
         self.aside.tell_reads()
+
+    def _tell_modules(self) -> None:
+        """Line by line, a name keeps the first file that it was imported from."""
+        for name, module in [*sys.modules.items()][self._modules :]:
+            file = packages.names_of(module).get("__file__")
+            if type(file) is str and is_user_file(file):
+                hooks.tell("imported", name, os.path.abspath(file))
 
     def _tell_settings(self) -> None:
         """The script takes on what it expects. Other changes stay, and are watched."""
@@ -191,14 +208,16 @@ class Guest:
         if left := list(filter(patches.can_travel, left)):
             matters = functools.partial(_matters, is_recording=self._is_recording)
             # A library also changes things as it is imported, or first used.
+            own = [change for change in left if change[:2] not in self._imported]
+            firsts = [k for t, k, _ in own if t == data.NAME and before.get((t, k), ABSENT) is None]
             names = [
                 (table, places.describe(key) if table == data.NAME else str(key))
-                for table, key, value in left
-                if (table, key) not in self._imported
-                if before.get((table, key), ABSENT) is not (None if table == data.NAME else ABSENT)
+                for table, key, value in own
+                if key not in firsts
+                if not libraries.is_renewed(table, key, before.get((table, key), ABSENT), value)
                 if matters(table, value, before.get((table, key)), before["warnings", "filters"])
             ]
-            hooks.tell("leftovers", b"".join(codec.encode([left])), names)
+            hooks.tell("leftovers", b"".join(codec.encode([left])), names, firsts)
 
     def _before_import(self) -> Callable[[], None]:
         def changed() -> set[tuple[str, Any]]:

@@ -2,7 +2,7 @@
 
 These are the standard library's registries, and the options that tasks change too. Other libraries
 need no table; see `ambient.installed`. Options are compared at each call, since `with` blocks
-change them unseen. A registry is read again only after the user's code has named one of `SETTERS`.
+change them unseen. The script reads a registry again only once it has named one of `SETTERS`.
 """
 
 import ctypes
@@ -13,6 +13,7 @@ from typing import Any
 
 from tessel.ambient import data, media
 from tessel.ambient.tables import ABSENT, Table, Tables, differs, keep_all, store
+from tessel.values import hooks
 from tessel.values.modules import is_user_module
 
 SETTERS = frozenset(
@@ -46,7 +47,11 @@ def _plain(module: str, path: str, is_changed: Any, *, live: bool = False) -> Ta
         lambda library, key, value: store(get(library), key, value),
         is_changed,
     )
-    return table._replace(keep=_options(path)) if live else table
+    return table._replace(keep=_options(path) if live else _in_workers(get))
+
+
+def _in_workers(get: Any) -> Any:
+    return lambda library, guard: keep_all(get(library), guard) if hooks.in_worker else None
 
 
 def _is_users(_: Any, key: Any, value: Any) -> bool:
@@ -128,7 +133,11 @@ _KNOWN = {
         _options("config.config"),
     ),
     "csv": Table(
-        "csv", _dialects, _set_dialect, lambda _, key, __: key not in ("excel", "excel-tab", "unix")
+        "csv",
+        _dialects,
+        _set_dialect,
+        lambda _, key, __: key not in ("excel", "excel-tab", "unix"),
+        _in_workers(lambda _: sys.modules["_csv"]._dialects),
     ),
     "locale": Table(
         "locale",
@@ -169,4 +178,16 @@ _KNOWN = {
         lambda _, __, value: bool(value),
     ),
 }
+REGISTRIES = "matplotlib colormaps", "csv", "copyreg", "sqlite3 adapters", "sqlite3 converters"
 TABLES = Tables(_KNOWN | {data.NAME: data.TABLE})
+
+
+def is_renewed(table: str, key: Any, old: Any, new: Any) -> bool:
+    """Say whether an entry has given way to its like, or to one of a library's own."""
+    from tessel.values import codec  # Not earlier: it imports NumPy.
+
+    if table not in REGISTRIES or old is ABSENT:
+        return False
+    if _KNOWN[table].is_changed is not _is_users:
+        return bool(old == new)
+    return not _is_users(None, key, new) or codec.fingerprint(old) == codec.fingerprint(new)

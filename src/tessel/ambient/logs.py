@@ -123,6 +123,13 @@ def _key_of(handler: logging.Handler) -> Key:
     return _keys[id(handler)]
 
 
+def shared_key(handler: logging.Handler) -> Key | None:
+    """Return that of a handler which stays in the script, or of its stand-in."""
+    if type(handler) is _StandIn:
+        return handler._key
+    return _keys[id(handler)] if id(handler) in _adopted else None
+
+
 def keep(described: dict[str, _Setup], guard: Guard) -> None:
     """Have a guard test the attributes of the filters and formatters that travel."""
     for setup in described.values():

@@ -30,8 +30,10 @@ def _watch(module: Any) -> None:
 def _write(module: Any, key: tuple[str, bool], value: Any) -> None:
     if value is ABSENT:
         module._db.types_map[key[1]].pop(key[0], None)
+        _added.pop(key, None)
     else:
         module.add_type(value, *key)
+        _added[key] = value
 
 
 TABLE = Table("mimetypes", lambda _: dict(_added), _write)

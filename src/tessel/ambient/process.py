@@ -154,6 +154,6 @@ TABLES = Tables(
 
 announce(os, "umask")
 announce(resource, "setrlimit", "prlimit")
-announce(logging.Logger, "addHandler", "removeHandler", "setLevel", "addFilter", "removeFilter")
+announce(logging.Logger, "setLevel", "addFilter", "removeFilter")
 announce(logging.Handler, "setLevel", "setFormatter", "addFilter")
 announce(logging, "disable")

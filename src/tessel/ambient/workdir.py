@@ -12,6 +12,7 @@ from typing import Any
 
 from tessel.values import hooks
 from tessel.values.modules import is_user_file
+from tessel.values.own_errors import watching
 
 NAME = "=directory"  #: No variable can have this name.
 #: By audit event: the positions of each path, and of the descriptor that it starts from.
@@ -59,8 +60,12 @@ _told_getcwd.__module__ = "os"
 
 
 def _hear(event: str, arguments: tuple[Any, ...], is_over: Any = sys.is_finalizing) -> None:
-    if is_over():  # The hook outlives this module's globals.
-        return
+    if not is_over():  # The hook outlives this module's globals.
+        with watching:
+            _note(event, arguments)
+
+
+def _note(event: str, arguments: tuple[Any, ...]) -> None:
     if event in _PATHS:
         for path, folder in _PATHS[event]:
             if folder is None or arguments[folder] == -1:

@@ -26,6 +26,7 @@ from tessel.values import allocation, origin
 class Gpus:
     def __init__(self) -> None:
         self.refusal: JobStopped | None = None  #: It stands even if the script catches it.
+        self._left: set[psutil.Process] = set()  # By calls with `gpus`.
 
     @contextmanager
     def granted(self, task: Task, caller: FrameType) -> Iterator[None]:
@@ -36,7 +37,7 @@ class Gpus:
             is_same = devices.shows_only(os.environ, variable, own)
 
         def refuse_runtime() -> None:
-            if not is_same and (runtime := _runtime_of(variable)):
+            if not is_same and (runtime := _runtime_of(variable, self._left)):
                 self.refusal = JobStopped(
                     f"{place_of(caller).removeprefix('tessel: ')}{task.name} has"
                     f" gpus={task.options.gpus}, but runs in the script's process, which has other"
@@ -47,21 +48,27 @@ class Gpus:
                 raise self.refusal
 
         refuse_runtime()
-        allocation.own_devices = shown
+        allocation.own_devices, before = shown, _descendants()
         try:
             yield
         finally:
             allocation.own_devices = {}
+            self._left |= _descendants() - before
             refuse_runtime()
 
 
-def _runtime_of(variable: str) -> str | None:
-    """Look in the script's helpers too, such as a pool. A cluster has other sessions."""
+def _descendants() -> set[psutil.Process]:
     with observer.paused(), hooks.unwatched:
-        script = psutil.Process()
-        for process in script, *script.children(recursive=True):
+        return set(psutil.Process().children(recursive=True))
+
+
+def _runtime_of(variable: str, left: set[psutil.Process]) -> str | None:
+    """Look in the script's helpers too, such as a pool. A cluster has other sessions."""
+    others = _descendants()
+    with observer.paused(), hooks.unwatched:
+        for process in psutil.Process(), *others:
             with suppress(psutil.Error, ProcessLookupError):
-                is_helper = os.getsid(process.pid) == os.getsid(0)
+                is_helper = process in left or os.getsid(process.pid) == os.getsid(0)
                 for part in process.memory_maps(grouped=False) if is_helper else ():
                     if "x" in part.perms and _holds(part.path, variable):
                         return part.path

@@ -1,6 +1,7 @@
 """Holding a task to only reading its other arguments and its globals, by a worker's rules."""
 
 import functools
+from collections import ChainMap
 from collections.abc import Callable
 from types import ModuleType
 from typing import Any
@@ -14,10 +15,13 @@ from tessel.values.compare import difference
 from tessel.values.errors import CannotTravel
 from tessel.values.kinds import parameter_name
 from tessel.values.members import mutable_objects
+from tessel.values.modules import by_class, is_user_class
+from tessel.values.nodes import ATOMS
 from tessel.values.reach import Reach
 from tessel.values.snapshot import Snapshot, changed_read
 
 Check = Callable[[], None]  #: Raises TaskMisuse.
+_filled: dict[int, Any] = {}  # By id, what tasks have put in cached properties, and so may change.
 
 
 def watch_reads(task: Task, shape: Shape, given: dict[Any, Any], written: list[Any]) -> list[Check]:
@@ -57,17 +61,28 @@ def _watch(
     except CannotTravel:
         return None
 
+    owners = (each for each in mutable_objects([value]) if is_user_class(type(each)))
+    empty = [(vars(e), n) for e in owners for n in _properties(type(e)) if n not in vars(e)]
+
     def check() -> None:
+        made = (own.get(key) for own, key in empty)
+        _filled.update((id(each), each) for each in made if type(each) not in ATOMS)
         if read() is not value:
             raise changed_read(name, "", is_argument=is_argument)
         if not snapshot.holds():
             old = codec.decode(before)[1]
             # A copy may differ from its original in ways that no task caused.
-            path = difference(old, value, foreign)
+            path = difference(old, value, ChainMap(foreign, _filled))
             if path is not None and (foreign or _copies_differ(old, value)):
                 raise changed_read(name, path, is_argument=is_argument)
 
     return check
+
+
+@by_class
+def _properties(cls: type) -> list[str]:
+    members = (pair for base in cls.__mro__ if cls.__dictoffset__ for pair in vars(base).items())
+    return [name for name, each in members if isinstance(each, functools.cached_property)]
 
 
 def _copies_differ(old: object, value: object) -> bool:

@@ -91,14 +91,16 @@ def revoke(user: str, directory: Path) -> None:
     }
     if away := away - {view.presence.member.name for view in views if view.alive}:
         print(
-            f"Out of reach: {some_of(sorted(away))}. Any tasks of {name} there end on their return."
+            f"Out of reach: {some_of(sorted(away))}. They stop serving {name} on their return, or"
+            " after half an hour with no head."
         )
     owners = {view.presence.uid for view in views}
     if any(one.account.ids is None or one.account.ids[0] in owners for one in known):
         print(
             f"{name}'s tasks ran as the nodes' account, so {name} may have copied the cluster's key"
-            " or that account's other secrets, and those still work. To be sure, make a new"
-            " cluster in place of this one, and replace those secrets."
+            " or that account's other secrets, which still work, or changed its files. To be sure,"
+            " check what that account runs and who can log in to it, replace those secrets, and"
+            " make a new cluster in place of this one."
         )
 
 

@@ -66,7 +66,9 @@ def bring_up(cluster: Cluster, wishes: Wishes) -> tuple[ClusterState, str]:
         reasons = "".join(f"\n  {one.name}: {one.problem}" for one in waiting[:20])
         is_refused = settings.site_etcd and all(TO_MEND in one.problem for one in state.heads)
         patience = _REFUSED_SECONDS if is_refused else READY_SECONDS
-        if any(one.needs_operator for one in state.heads) or checked - began > patience:
+        # A head that has only now started has not heard of another's recovery.
+        is_stuck = {one.needs_operator for one in state.heads if one.alive} == {True}
+        if is_stuck or checked - began > patience:
             raise ClusterError(f"the cluster is not ready; see `tessel logs`:{reasons}")
         time.sleep(_POLL_SECONDS)
 

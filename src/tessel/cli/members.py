@@ -173,6 +173,7 @@ def _detach(cluster: Cluster, name: str) -> None:
 
 
 def main(action: str, directory: str, *words: str) -> None:
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # If it is ignored, no child can be waited for.
     cluster = Cluster(Path(directory))
     if action == "stop":  # It needs no settings, which may be damaged.
         processes.stop(cluster)

@@ -34,6 +34,7 @@ from tessel.undo import is_placeholder
 from tessel.values.uses import Deed, Uses
 
 _POLL_SECONDS = 0.2
+_MOST_LINKS = 40  # As in Linux.
 _JOB = option("job", metavar="JOB", help=JOB_HELP)
 
 
@@ -100,14 +101,31 @@ class _Peek:
         return [] if data is None else decode(data, type=list[Written])
 
     async def copy(self, path: str, found: Found | None, target: str) -> None:
+        """Follow links, as a reader of the path would."""
+        for _ in range(_MOST_LINKS):
+            if (link := await self._copy(path, found, target)) is None:
+                return
+            folder, name = os.path.split(os.path.join(os.path.dirname(path), link))
+            folder = os.path.realpath(folder) if os.path.isdir(folder) else folder
+            found = await self.find(path := _without_links(os.path.join(folder, name)))
+        raise ClusterError(f"{path} cannot be had: its links lead in a circle")
+
+    async def _copy(self, path: str, found: Found | None, target: str) -> str | None:
+        """Of a link, only return the text."""
         if found and found.problem:
             advice = "; `tessel follow` shows it as it is written" * found.is_pending
             raise ClusterError(f"{path} cannot be had: {found.problem}{advice}")
-        is_on_disk = found and not found.layers and os.path.isfile(path)
+        is_link = os.path.islink(path) and not is_placeholder(path)
+        is_on_disk = found and not (found.layers or is_link) and os.path.isfile(path)
         if is_on_disk and min(os.path.getctime(path), os.path.getmtime(path)) < self._job.opened:
             raise ClusterError(
                 f"{path} is from before this run. If a task writes it, declare it with"
                 " WriteFile, to have it ahead of its turn"
+            )
+        if is_on_disk and os.stat(path).st_nlink > 1:
+            raise ClusterError(
+                f"{path} cannot be had: it has other hard links, through which a task may have"
+                " changed it. Name the one that the task declares, or read it on the disk"
             )
         near = None if target == "-" else os.path.dirname(target) or "."
         with tempfile.TemporaryDirectory(prefix=".tessel-", dir=near) as folder:
@@ -128,6 +146,10 @@ class _Peek:
                         " it used undeclared",
                         file=sys.stderr,
                     )
+                if os.path.islink(copy):
+                    return os.readlink(copy)
+            elif is_link:
+                return os.readlink(path)
             elif os.path.isfile(path):  # It has had its turn, if any task writes it.
                 shutil.copy2(path, copy)
             elif os.path.isdir(path):
@@ -137,11 +159,8 @@ class _Peek:
                     f"there is no {path}: the script has called no task that writes it, or a later"
                     " line removes it"
                 )
-            if target != "-":
-                os.replace(copy, target)
-            else:
-                with open(copy, "rb") as file:
-                    shutil.copyfileobj(file, sys.stdout.buffer)
+            _deliver(copy, target)
+        return None
 
     async def _writes(self, ticket: Located, path: str, transfers: Transfers) -> bool:
         """Return whether a task's undeclared writes change a path."""
@@ -160,6 +179,21 @@ class _Peek:
         answer = asyncio.Future[bytes | None]()
         self._peers.ask(address, request, answer.set_result)
         return await answer
+
+
+def _deliver(copy: str, target: str) -> None:
+    if target != "-":
+        try:
+            os.replace(copy, target)
+        except OSError as error:
+            raise ClusterError(
+                f"cannot replace {target}: {error.strerror}; remove it, or name another place"
+            ) from None
+    elif os.path.isdir(copy):
+        raise ClusterError("a folder cannot go to standard output; name a file in it, or a place")
+    else:
+        with open(copy, "rb") as file:
+            shutil.copyfileobj(file, sys.stdout.buffer)
 
 
 async def _gather(layers: list[Located], transfers: Transfers) -> None:

@@ -13,7 +13,8 @@ typedef struct {
 } Fields;
 
 static PyTypeObject FieldsType;
-static PyObject *PENDING, *drop, *unwind;
+static PyObject *PENDING, *drop, *unwind, *abandon;
+static long long waited_at;
 
 static PyObject *make(PyTypeObject *cls, PyObject *version) {
     Fields *self = (Fields *)cls->tp_alloc(cls, 0);
@@ -94,6 +95,15 @@ static PyObject *on_unwind(PyObject *module, PyObject *function) {
     Py_RETURN_NONE;
 }
 
+static PyObject *on_abandon(PyObject *module, PyObject *args) {
+    PyObject *function;
+    if (!PyArg_ParseTuple(args, "OL", &function, &waited_at)) {
+        return NULL;
+    }
+    Py_XSETREF(abandon, Py_NewRef(function));
+    Py_RETURN_NONE;
+}
+
 /* A handler lets go of its exception's frames as it ends, or two steps on, as it clears its name. */
 static int is_handler_ending(void) {
     PyFrameObject *frame = PyEval_GetFrame();
@@ -120,7 +130,8 @@ static void finalize(Fields *self) {
         PyObject *type, *error, *traceback;
         PyErr_Fetch(&type, &error, &traceback);
         int is_unwound = unwind != NULL && (type ? type != PyExc_GeneratorExit : is_handler_ending());
-        PyObject *result = PyObject_CallOneArg(is_unwound ? unwind : drop, self->version);
+        int is_old = PyLong_AsLongLong(self->version) < waited_at;
+        PyObject *result = PyObject_CallOneArg(is_unwound ? unwind : is_old ? abandon : drop, self->version);
         if (result == NULL) {
             PyErr_WriteUnraisable(drop);
         }
@@ -177,6 +188,7 @@ static PyMethodDef functions[] = {
     {"is_plain_data", is_plain_data, METH_VARARGS},
     {"on_drop", on_drop, METH_O},
     {"on_unwind", on_unwind, METH_O},
+    {"on_abandon", on_abandon, METH_VARARGS},
     {NULL},
 };
 

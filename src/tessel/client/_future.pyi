@@ -24,3 +24,6 @@ def on_drop(function: Callable[[int], None] | None, /) -> None:
 
 def on_unwind(function: Callable[[int], None], /) -> None:
     """Have this one called instead, for a future that an exception lets go of."""
+
+def on_abandon(function: Callable[[int], None], ticket: int, /) -> None:
+    """And this one for any other that is older than a ticket."""

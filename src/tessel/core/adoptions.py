@@ -137,7 +137,7 @@ class Adoptions:
         if is_ahead and self._recalled.isdisjoint(tasks) and self._judge(case) is _Verdict.ADOPT:
             self._recalled.update(tasks)
             for unit in filter(None, rivals):
-                self._commits.squash(unit)
+                self._commits.lose(unit)
 
     def _decide(self, case: _Case, now: float) -> None:
         verdict = self._judge(case)
@@ -180,8 +180,9 @@ class Adoptions:
         case.parked.clear()
         self._close(case)
         unit = self._dispatcher.adopt(case.tasks, case.host, now)
-        unit.sent_at, unit.cut = case.began, True
+        unit.sent_at, unit.cut, unit.is_adopted = case.began, True, True
         fill(self._graph.tasks.floor, case.tasks, case.offer.floor)
+        self._commits.repeats.on_adopted(case.tasks)
         self.adopted += len(case.tasks)
         self._outbox.send(case.host, Adopt(case.offer.id, unit.number))
 

@@ -55,7 +55,9 @@ def total(members: Iterable[Member]) -> Size:
 def describe(unit: Unit) -> Team | None:
     if not unit.team:
         return None
-    return Team([device for host in unit.team[:-1] for device in host.member.gpus], unit.tasks[0])
+    others = [host.member for host in unit.team[:-1]]
+    devices = [device for member in others for device in member.gpus]
+    return Team(devices, unit.tasks[0], [member.address for member in others])
 
 
 def reserve_next(unit: Unit, kind: int, outbox: Outbox, after: Host | None = None) -> None:

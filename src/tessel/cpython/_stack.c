@@ -49,7 +49,28 @@ static PyObject *operands(PyObject *module, PyObject *args) {
 #endif
 }
 
+static PyObject *has_local(PyObject *module, PyObject *args) {
+    PyFrameObject *frame;
+    PyObject *item;
+    if (!PyArg_ParseTuple(args, "O!O", &PyFrame_Type, &frame, &item)) {
+        return NULL;
+    }
+    PyCodeObject *code = PyFrame_GetCode(frame);
+    int count = code->co_nlocalsplus, has_it = 0;
+    Py_DECREF(code);
+    for (int at = 0; !has_it && at < count; at++) {
+#if PY_VERSION_HEX >= 0x030E0000
+        _PyStackRef slot = frame->f_frame->localsplus[at];
+        has_it = !PyStackRef_IsNull(slot) && PyStackRef_AsPyObjectBorrow(slot) == item;
+#else
+        has_it = frame->f_frame->localsplus[at] == item;
+#endif
+    }
+    return PyBool_FromLong(has_it);
+}
+
 static PyMethodDef functions[] = {
+    {"has_local", has_local, METH_VARARGS},
     {"exit_at", exit_at, METH_VARARGS},
     {"operands", operands, METH_VARARGS},
     {NULL},

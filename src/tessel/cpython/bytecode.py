@@ -2,6 +2,7 @@
 
 import dis
 import functools
+import itertools
 import marshal
 import re
 from collections.abc import Iterator
@@ -11,6 +12,8 @@ from typing import Any, NamedTuple
 import xxhash
 
 _LAYOUT = {"NOP", "EXTENDED_ARG", "NOT_TAKEN"}
+_RAISING = "RAISE_VARARGS", "RERAISE"
+_SURE_JUMPS = "JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"
 _JUMPS = {*dis.hasjrel, *dis.hasjabs}
 _GLOBAL_USES = {"LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"}
 _GLOBAL_USES |= {"LOAD_FROM_DICT_OR_GLOBALS"}
@@ -36,6 +39,9 @@ class Summary(NamedTuple):
     compared: frozenset[str]  #: Globals and attributes that are an operand of `is` or `==`.
     imports: list[tuple[str, int, tuple[str, ...]]]  #: Module, level and `from` names.
     inner_functions: list[CodeType]
+    #: Names whose value is used other than by taking an attribute. Attributes have a dot first.
+    handed: frozenset[str]
+    sure_imports: frozenset[str]  #: Those that it cannot skip, but by an exception.
 
 
 #: The attributes that any code which has been summarized, as each task's is, assigns to.
@@ -69,6 +75,8 @@ def summarize(code: CodeType) -> Summary:
         frozenset(_compared(steps)).union(*(part.compared for part in parts)),
         imports + [statement for part in parts for statement in part.imports],
         functions + [function for part in parts for function in part.inner_functions],
+        frozenset(_handed(steps, [name for part in parts for name in part.handed])),
+        frozenset(name for name, *_ in imports if not _may_return_without(name, code)),
     )
 
 
@@ -161,3 +169,37 @@ def _passed(steps: list[dis.Instruction]) -> Iterator[str]:
         ends = after.opname not in _ATTRIBUTE_LOADS and after.opname != "PUSH_NULL"
         if (step.opcode in dis.hasname or step.opname == "LOAD_DEREF") and ends and not called:
             yield step.argval
+
+
+def _may_return_without(module: str, code: CodeType) -> bool:
+    steps = list(dis.get_instructions(code))
+    places, unvisited = {step.offset: at for at, step in enumerate(steps)}, [0]
+    while unvisited:
+        step = steps[at := unvisited.pop()]
+        is_end = step.opname in _RAISING or (step.opname, step.argval) == ("IMPORT_NAME", module)
+        if step.opname in ("RETURN_VALUE", "RETURN_CONST"):
+            return True
+        if not is_end:
+            after = [] if step.opname in _SURE_JUMPS else [steps[at + 1].offset]
+            after += [step.argval] if step.opcode in _JUMPS else []
+            unvisited += (places.pop(each) for each in after if each in places)
+    return False
+
+
+def _handed(steps: list[dis.Instruction], inner: list[str]) -> Iterator[str]:
+    """A variable that an import binds stands for `import` and the last part of its name."""
+    pairs, found, local = list(itertools.pairwise(steps)), set(inner), set[str]()
+    for step, after in pairs:
+        if "LOAD_FAST" in step.opname and type(step.argval) is tuple:  # Two fused steps.
+            local.update(step.argval[: step.opname.startswith("LOAD")])
+        if "LOAD_" not in step.opname or after.opname in (*_ATTRIBUTE_LOADS, "STORE_ATTR"):
+            continue
+        if "LOAD_FAST" in step.opname:
+            local.add(step.argval[-1] if type(step.argval) is tuple else step.argval)
+        elif step.opcode in dis.hasname or step.opname == "LOAD_DEREF":
+            found.add("." * (step.opname in _ATTRIBUTE_LOADS) + step.argval)
+    yield from found
+    for step, after in pairs:
+        is_bound = step.opname.startswith("IMPORT_") and after.opname.startswith("STORE_")
+        if is_bound and after.argval in found | local:
+            yield f"import {step.argval.rpartition('.')[2]}"

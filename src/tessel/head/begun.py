@@ -9,10 +9,13 @@ from tessel.records.store import StoreUnavailable
 
 async def check_not_begun(
     request: OpenJob, records: Jobs, roster: Roster, admissions: Admissions
-) -> None:
-    """Raise Fenced if the job has results that this run would not find."""
+) -> bool:
+    """Raise Fenced if the job has results that this run would not find.
+
+    Return False if the run must first say what it remembers.
+    """
     claim = await records.find(request.name, request.user, request.account)
-    if request.runner and not await records.has_job(claim):
+    if is_new := request.runner and not await records.has_job(claim):
         if not await roster.has_gathered():  # A head cannot tell that its own disk is old.
             raise StoreUnavailable(
                 "a job needs two nodes, and they have yet to say which jobs they hold;"
@@ -25,16 +28,34 @@ async def check_not_begun(
                 " you in as before. To start again, have the owner `tessel discard --any-user` it,"
                 " or add --fresh."
             )
-    own = (job for job in roster.jobs_heard_of() if admissions.tag_of(job) == request.account)
+    own = [job for job in roster.jobs_heard_of() if admissions.tag_of(job) == request.account]
     for job_id in await records.forgotten(request, own):
         if not request.fresh:
-            raise Fenced(
-                "the heads have lost the records of this job, and the nodes still hold its"
-                " results. Going on would run done tasks again. Restore the heads' latest"
-                f" records, or run `tessel discard --any-user {job_id[:8]}` and then the same"
-                " command."
-            )
+            raise _lost(job_id)
         await records.cancel(job_id, 0, discard=True)
+    if not is_new or request.fresh:
+        return True
+    strays = {*own} - {job.id for job in await records.unfinished()} if own else ()
+    if (remembered := request.remembered) is None:
+        return roster.has_heard_all and not strays
+    if remembered and await records.is_unknown(remembered):
+        if remembered in strays:
+            raise _lost(remembered)
+        if not roster.has_heard_all:
+            raise Fenced(
+                "you began this job on a cluster in this directory, and the heads have lost the"
+                " records of it. Nodes that are down may hold its results. Restore the heads'"
+                " latest records, or add --fresh to run done tasks again."
+            )
+    return True
+
+
+def _lost(job_id: str) -> Fenced:
+    return Fenced(
+        "the heads have lost the records of this job, and the nodes still hold its results. Going"
+        " on would run done tasks again. Restore the heads' latest records, or run"
+        f" `tessel discard --any-user {job_id[:8]}` and then the same command."
+    )
 
 
 def _is_twin(job: Job, request: OpenJob) -> bool:

@@ -78,6 +78,8 @@ class Keeper:
     def recover(self, order: Recover) -> None:
         log.warning("told to recover without the heads that are out of reach")
         self._order = order, time.monotonic() + _ORDER_SECONDS
+        if self.problem.startswith(rules.NO_DISK):
+            self._note("etcd is being recovered")
 
     async def run_forever(self) -> None:
         try:

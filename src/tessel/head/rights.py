@@ -32,7 +32,7 @@ def allowed_question(admission: Admission, question: wire.Question) -> wire.Ques
             return question
         case wire.Fold(job) if account.owns(job.id):
             return replace(question, is_doubted=True)
-        case wire.CancelJob(job_id) if account.owns(job_id):
+        case wire.CancelJob(job_id) | wire.AskSecret(job_id) if account.owns(job_id):
             return question
     raise wire.Fenced(f"{account.user} may act only on its own jobs")
 

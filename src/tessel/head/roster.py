@@ -50,6 +50,7 @@ class Roster:
         self._probes = 0
         self._cramped_at = -math.inf
         self._unheard, self._gathered = set(planned), asyncio.Event()
+        self._has_plan = bool(self._unheard)
         self._newly_cramped = False
         self._probe_answered = asyncio.Event()
         self._loop = asyncio.get_running_loop()
@@ -133,6 +134,11 @@ class Roster:
         return len(self._live)
 
     @property
+    def has_heard_all(self) -> bool:
+        """Whether every node has said what it holds. With no plan, there may always be others."""
+        return self._has_plan and not self._unheard
+
+    @property
     def is_whole(self) -> bool:
         """Whether every node that is known of is up, or has been drained."""
         away = (view.presence.member for view in self._departed.values())
@@ -177,8 +183,8 @@ class Roster:
 
     def announce_admissions(self, admissions: list[Admission]) -> None:
         for node in self._live.values():
-            if node.admissions != admissions:
-                node.connection.send(wire.Admitted(admissions))
+            if admissions:
+                node.connection.send(wire.Admitted(admissions * (node.admissions != admissions)))
             node.admissions = admissions
 
     async def refresh(self) -> None:

@@ -47,6 +47,7 @@ class Head:
         self._jobs, self._keeper = jobs, keeper
         self.admissions = Admissions(cluster, self.accept)
         self._owner = cluster.settings().owner
+        self._prove = cluster.credentials().prove if cluster.settings().site_etcd else None
         self._format_checked = False
         self._roster = Roster(node.name for node in cluster.settings().nodes)
         self._grants = Grants(self._roster)
@@ -145,6 +146,8 @@ class Head:
                 await (await self._records()).check(job)
             case wire.ReadLedger(job_id, first):
                 return wire.Page(*await (await self._records()).read(job_id, first))
+            case wire.AskSecret(job_id):
+                return wire.Secret(self._prove(b"job " + job_id.encode()) if self._prove else b"")
             case wire.FindJob(name, user, account):
                 return wire.Found(await (await self._records()).find(name, user, account))
             case wire.ListJobs(user, account):
@@ -152,10 +155,9 @@ class Head:
                 return wire.Listed([j for j in jobs if (j.user, j.account) == (user, account)])
             case wire.OpenJob(name, user):
                 self._check_is_owner(question)
-                await check_not_begun(
-                    question, await self._records(), self._roster, self.admissions
-                )
-                if opened := await (await self._records()).open(question):
+                records = await self._records()
+                is_clear = await check_not_begun(question, records, self._roster, self.admissions)
+                if is_clear and (opened := await (await self._records()).open(question)):
                     log.info("job %s: %r began run %d of %r", opened.id, user, opened.epoch, name)
                     return wire.Opened(opened)
                 return await self._answer(wire.FindJob(name, user, question.account))

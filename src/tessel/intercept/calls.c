@@ -196,6 +196,10 @@ int statx(int at, const char *path, int flags, unsigned mask, struct statx *stat
     if (LOOK(at, FOLLOWING(flags)) < 0)
         return -1;
     ask_status(&place, at, CALLER);
+    if (mask && !(mask & ~STATX_MTIME) && place.side != OUTSIDE) {
+        note_peek(PEEKED_AT_TIME, &place);
+        tessel_view_ask(place.status.st_ino, SURELY_ASKED);
+    }
     int result = AS_LOOK(at, flags, NEXT(statx)(at, place.path, flags, mask, status));
     return tell_extended_of_folder(tell_extended_status(result, status, mask), at, place.path, status);
 }
@@ -207,8 +211,10 @@ HOOK(int, faccessat, (int at, const char *path, int mode, int flags), LOOK(at, F
 int euidaccess(const char *path, int mode) { return faccessat(AT_FDCWD, path, mode, AT_EACCESS); }
 ALIAS(eaccess, euidaccess);
 HOOK(int, chdir, (const char *path), LOOK(AT_FDCWD, FOLLOW), KERNEL(chdir, place.path))
+__attribute__((weak)) void PMIx_Init(void), MPI_Init(void), opal_init(void);
+/* MPI asks at each start, but only for the kind of file system. */
 HOOK(int, statfs, (const char *path, struct statfs *status), LOOK(AT_FDCWD, FOLLOW),
-     KERNEL(statfs, place.path, status))
+     (note_room(PMIx_Init || MPI_Init || opal_init ? NULL : place.path), KERNEL(statfs, place.path, status)))
 HOOK(int, statvfs, (const char *path, struct statvfs *status), LOOK(AT_FDCWD, FOLLOW),
      (note_room(place.path), NEXT(statvfs)(place.path, status)))
 ALIAS(statfs64, statfs);
@@ -478,14 +484,14 @@ int utimes(const char *path, const struct timeval times[2]) {
 HOOK(int, utime, (const char *path, const struct utimbuf *times), CHANGE(AT_FDCWD, FOLLOW),
      dated(&place, AS_CHANGE(AT_FDCWD, 0, NEXT(utime)(place.path, times))))
 HOOK(int, setxattr, (const char *path, const char *name, const void *value, size_t size, int flags),
-     CHANGE(AT_FDCWD, FOLLOW), KERNEL(setxattr, place.path, name, value, size, flags))
+     CHANGE(AT_FDCWD, FOLLOW), owned(-1, KERNEL(setxattr, place.path, name, value, size, flags)))
 HOOK(int, lsetxattr,
      (const char *path, const char *name, const void *value, size_t size, int flags),
-     CHANGE(AT_FDCWD, NO_FOLLOW), KERNEL(lsetxattr, place.path, name, value, size, flags))
+     CHANGE(AT_FDCWD, NO_FOLLOW), owned(-1, KERNEL(lsetxattr, place.path, name, value, size, flags)))
 HOOK(int, removexattr, (const char *path, const char *name), CHANGE(AT_FDCWD, FOLLOW),
-     KERNEL(removexattr, place.path, name))
+     owned(-1, KERNEL(removexattr, place.path, name)))
 HOOK(int, lremovexattr, (const char *path, const char *name), CHANGE(AT_FDCWD, NO_FOLLOW),
-     KERNEL(lremovexattr, place.path, name))
+     owned(-1, KERNEL(lremovexattr, place.path, name)))
 
 /* Returning a path. The fortified forms only add an argument. */
 

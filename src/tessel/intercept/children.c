@@ -12,6 +12,7 @@
 #include <stdarg.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 
 /* `tessel.protocol.template` has the same list. */
@@ -20,9 +21,25 @@ bool is_outside_signal(int number) {
            number == SIGQUIT || number == SIGUSR1 || number == SIGUSR2;
 }
 
+static uint64_t cpu_limit(void) {
+    struct rlimit limit;
+    return least_cpu_limit(getrlimit(RLIMIT_CPU, &limit) ? 0 : limit.rlim_max);
+}
+
+/* The kernel holds a limit against sampled times, so half of it counts. `usage` may be NULL. */
+static bool may_have_met_limit(const struct rusage *usage) {
+    struct rusage all;
+    if (!usage && !getrusage(RUSAGE_CHILDREN, &all))
+        usage = &all;
+    struct timeval used;
+    timeradd(&usage->ru_utime, &usage->ru_stime, &used);
+    return 2 * (used.tv_sec + used.tv_usec / 1e6) >= cpu_limit();
+}
+
 /* A limit on CPU time sends only SIGKILL, and a terminal three others. */
-static void note_lost(int signal) {
-    bool is_by_process = signal == SIGTERM || signal == SIGUSR1 || signal == SIGUSR2;
+static void note_lost(int signal, const struct rusage *usage) {
+    bool is_by_process = signal == SIGTERM || signal == SIGUSR1 || signal == SIGUSR2 ||
+                         (signal == SIGKILL && is_viewing() && !may_have_met_limit(usage));
     add_state(LOST_PROGRAM | (is_by_process ? LOST_TO_PROCESS : 0));
     unsigned unseen = SENT_SIGNAL | MAY_SIGNAL | HAS_UNTRACED;
     if (is_viewing() && !has_state(unseen | (is_by_process ? 0 : KERNEL_MAY_SIGNAL)))
@@ -30,34 +47,34 @@ static void note_lost(int signal) {
 }
 
 /* `child` is 0 if it is not known. */
-static void note_end(pid_t child, int signal) {
+static void note_end(pid_t child, int signal, const struct rusage *usage) {
     int error = errno;
     check_disk();
     after_programs_end();
     if (is_viewing() && !was_sent(child, signal) && is_outside_signal(signal))
-        note_lost(signal);
+        note_lost(signal, usage);
     errno = error;
 }
 
-/* It may have asked for its signal, at the end of the thread that started it. */
 void tessel_view_note_unwaited(pid_t child, int signal) {
-    if (is_outside_signal(signal) && !was_sent(child, signal)) {
-        add_state(MAY_SIGNAL);
-        note_lost(signal);
-    }
+    if (is_outside_signal(signal) && !was_sent(child, signal))
+        note_lost(signal, NULL);
 }
 
-int note_status(pid_t child, int status) {
+static int note_usage(pid_t child, int status, const struct rusage *usage) {
     if (status != -1 && (WIFEXITED(status) || WIFSIGNALED(status)))
-        note_end(child, WIFSIGNALED(status) ? WTERMSIG(status) : 0);
+        note_end(child, WIFSIGNALED(status) ? WTERMSIG(status) : 0, usage);
     return status;
 }
 
+int note_status(pid_t child, int status) { return note_usage(child, status, NULL); }
+
 pid_t wait4(pid_t child, int *status, int options, struct rusage *usage) {
     int own;
-    pid_t ended = NEXT(wait4)(child, status ? status : &own, options, usage);
+    struct rusage used;
+    pid_t ended = NEXT(wait4)(child, status ?: &own, options, usage ?: &used);
     if (ended > 0)
-        note_status(ended, status ? *status : own);
+        note_usage(ended, status ? *status : own, usage ?: &used);
     return ended;
 }
 
@@ -72,7 +89,7 @@ pid_t waitpid(pid_t child, int *status, int options) { return wait4(child, statu
 int waitid(idtype_t kind, id_t child, siginfo_t *news, int options) {
     int result = NEXT(waitid)(kind, child, news, options);
     if (result == 0 && news && news->si_pid && news->si_code <= CLD_DUMPED)
-        note_end(news->si_pid, news->si_code == CLD_EXITED ? 0 : news->si_status);
+        note_end(news->si_pid, news->si_code == CLD_EXITED ? 0 : news->si_status, NULL);
     return result;
 }
 
@@ -145,9 +162,7 @@ __attribute__((constructor)) static void prepare_to_wait(void) {
 /* A terminal and a limit on CPU time send signals that pass no hook, as a static program does. */
 __attribute__((constructor)) static void note_unseen_senders(void) {
     int error = errno;
-    struct rlimit limit;
-    bool is_limited = !getrlimit(RLIMIT_CPU, &limit) && limit.rlim_max != RLIM_INFINITY;
-    if ((is_limited || isatty(0) || isatty(1)) && is_viewing())
+    if (is_viewing() && (cpu_limit() != RLIM_INFINITY || isatty(0) || isatty(1)))
         add_state(KERNEL_MAY_SIGNAL);
     errno = error;
 }

@@ -57,8 +57,7 @@ void switch_to_copy(const Place *file, const char *copy, bool is_update) {
             keep_status(ORIGINAL, &status, &file->status);
             add_state(HAS_ORIGINALS);
         }
-        /* Other machines' processes cannot be searched. */
-        if (file->flags & READ && ((is_update && has_other_machines()) || any_holder(holds, file)))
+        if (file->flags & READ && any_holder(holds, file))
             count_event(SPLIT, file->name);
     }
     errno = error;

@@ -67,6 +67,9 @@ void prepare_descriptor(int descriptor) {
         return;
     if (descriptor_path(descriptor, path) < 0)
         return;
+    if (!strncmp(path, "/dev/shm/", 9) && KERNEL(fcntl, descriptor, F_GETFL) & O_ACCMODE &&
+        without_root(path) == path)
+        return; /* `shm_open` has opened it past the view, and others share it by its name. */
     char *name = without_root(path);
     if (resolve(&place, AT_FDCWD, flags_of(name) & SHARED ? name : path, NO_FOLLOW) < 0)
         return;
@@ -194,8 +197,6 @@ int owned(int file, int result) {
     return result;
 }
 
-#define NOTHING_MORE(file, result) result
-
 int fchmod(int file, mode_t mode) {
     prepare_descriptor(file);
     note_cut(file);
@@ -206,9 +207,9 @@ int fchmod(int file, mode_t mode) {
 CHANGING(int, fchown, owned, (int file, uid_t user, gid_t group), user, group)
 CHANGING(int, futimens, age_canary_by_descriptor, (int file, const struct timespec times[2]), times)
 CHANGING(int, futimes, age_canary_by_descriptor, (int file, const struct timeval times[2]), times)
-CHANGING(int, fsetxattr, NOTHING_MORE,
+CHANGING(int, fsetxattr, owned,
          (int file, const char *name, const void *value, size_t size, int flags), name, value, size, flags)
-CHANGING(int, fremovexattr, NOTHING_MORE, (int file, const char *name), name)
+CHANGING(int, fremovexattr, owned, (int file, const char *name), name)
 
 int posix_fallocate(int file, off_t at, off_t size) {
     prepare_descriptor(file);

@@ -21,7 +21,13 @@ int age_canary_by_descriptor(int descriptor, int result);
 bool is_outside_signal(int number);
 int note_status(pid_t child, int status); /* Returns the status. */
 
+/* interrupts.c */
+bool may_be_fault(int signal);
+void note_taken(pid_t taker, int number, int code, pid_t sender);
+void check_read_signals(int descriptor, const void *data, ssize_t size);
+
 /* table.c */
+uint64_t least_cpu_limit(uint64_t seconds);
 void note_sent(pid_t process, pid_t parent, int signal);
 bool was_sent(pid_t child, int signal);
 void end_attempt(void);

@@ -1,6 +1,7 @@
 /* The other calls that hand the kernel a buffer, which may be hidden; see `hidden.h`. */
 #include "view.h"
 
+#include "faults.h"
 #include "hidden.h"
 
 #include <sys/socket.h>
@@ -30,7 +31,9 @@ static ssize_t was_read(int file, ssize_t count) {
 }
 
 ssize_t read(int file, void *data, size_t size) {
-    return was_read(file, __read(file, (void *)DATA, size));
+    ssize_t count = __read(file, (void *)DATA, size);
+    check_read_signals(file, data, count);
+    return was_read(file, count);
 }
 
 ssize_t pread(int file, void *data, size_t size, off_t at) {

@@ -8,7 +8,9 @@
 #include "faults.h"
 
 #include <signal.h>
+#include <sys/signalfd.h>
 
+static bool has_signalfd;
 static void (*pythons)(int);
 static struct sigaction screened[NSIG]; /* What `on_signal` stands in front of. */
 
@@ -24,17 +26,25 @@ static void on_interrupt(int number, siginfo_t *info, void *context) {
 }
 
 /* The kernel sends these only for a terminal, which the task must then have made. */
-static bool is_tasks_own(int number, const siginfo_t *info) {
-    pid_t sender = info->si_pid;
-    return (info->si_code != SI_USER && info->si_code != SI_QUEUE) || was_sent(getpid(), number) ||
-           (sender && (sender == getppid() || getpgid(sender) == getpgrp()));
+static bool is_tasks_own(pid_t taker, int number, int code, pid_t sender) {
+    return (code != SI_USER && code != SI_QUEUE) || was_sent(taker, number) ||
+           (sender && (sender == getppid() || getpgid(sender) == getpgid(taker)));
+}
+
+/* SIGBUS is how a full disk refuses a write to a mapping. */
+bool may_be_fault(int number) { return is_outside_signal(number) || number == SIGBUS; }
+
+void note_taken(pid_t taker, int number, int code, pid_t sender) {
+    int error = errno;
+    if (is_outside_signal(number) && !is_tasks_own(taker, number, code, sender))
+        add_state(LOST_PROGRAM | LOST_TO_PROCESS);
+    if (number == SIGBUS)
+        check_disk();
+    errno = error;
 }
 
 static void on_signal(int number, siginfo_t *info, void *context) {
-    int error = errno;
-    if (!is_tasks_own(number, info))
-        add_state(LOST_PROGRAM | LOST_TO_PROCESS);
-    errno = error;
+    note_taken(getpid(), number, info->si_code, info->si_pid);
     if (screened[number].sa_flags & SA_SIGINFO)
         screened[number].sa_sigaction(number, info, context);
     else
@@ -43,7 +53,7 @@ static void on_signal(int number, siginfo_t *info, void *context) {
 
 static void screen(int number) {
     struct sigaction action;
-    if (!is_outside_signal(number) || NEXT(sigaction)(number, NULL, &action) ||
+    if (!may_be_fault(number) || NEXT(sigaction)(number, NULL, &action) ||
         action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN ||
         action.sa_sigaction == on_signal || !is_viewing())
         return;
@@ -83,11 +93,27 @@ ALIAS(__sysv_signal, sysv_signal);
 
 int sigtimedwait(const sigset_t *set, siginfo_t *info, const struct timespec *timeout) {
     siginfo_t own;
-    int number = NEXT(sigtimedwait)(set, info = info ?: &own, timeout), error = errno;
-    if (is_outside_signal(number) && is_viewing() && !is_tasks_own(number, info))
-        add_state(LOST_PROGRAM | LOST_TO_PROCESS);
-    errno = error;
+    int number = NEXT(sigtimedwait)(set, info = info ?: &own, timeout);
+    if (number > 0 && is_viewing())
+        note_taken(getpid(), number, info->si_code, info->si_pid);
     return number;
+}
+
+int signalfd(int descriptor, const sigset_t *set, int flags) {
+    has_signalfd = true;
+    return NEXT(signalfd)(descriptor, set, flags);
+}
+
+void check_read_signals(int descriptor, const void *data, ssize_t size) {
+    const struct signalfd_siginfo *info = data;
+    if (!has_signalfd || size <= 0 || size % sizeof *info || !is_viewing())
+        return;
+    char link[32], kind[32] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    KERNEL(readlinkat, AT_FDCWD, link, kind, sizeof kind - 1);
+    if (!strcmp(kind, "anon_inode:[signalfd]"))
+        for (; size; size -= sizeof *info, info++)
+            note_taken(getpid(), info->ssi_signo, info->ssi_code, info->ssi_pid);
 }
 
 int sigwaitinfo(const sigset_t *set, siginfo_t *info) { return sigtimedwait(set, info, NULL); }

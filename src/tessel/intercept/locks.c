@@ -96,7 +96,7 @@ void note_untracked(const Place *place) {
 /* `state` says what a lock that is taken afterwards has to know. */
 int check_untracked_change(const Place *place, unsigned state) {
     if (!is_untracked(place))
-        return 0;
+        return check_exempt_change(place), 0;
     note_outing();
     if (has_state(MAY_HAVE_LOCK) && was_read_in_place(place->name, false))
         count_event(UPDATED, place->name);

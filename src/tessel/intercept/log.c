@@ -7,6 +7,7 @@
 
 #include "observer.h"
 
+#include <linux/futex.h>
 #include <pthread.h>
 #include <signal.h>
 #include <sys/file.h>
@@ -163,6 +164,10 @@ static void lock_table(void) {
     RAW(rt_sigprocmask, SIG_SETMASK, &(uint64_t){-1}, &held.signals, sizeof held.signals);
     held.table = table;
     log_pauses++;
+    /* On a full disk, the kernel may not have been able to mark it. */
+    int *word = &held.table->lock.__data.__lock, found = *word, owner = found & FUTEX_TID_MASK;
+    if (is_onlooker && owner && RAW(kill, owner, 0) == -ESRCH && RAW(kill, shared->script, 0) == -ESRCH)
+        __sync_bool_compare_and_swap(word, found, (found & FUTEX_WAITERS) | FUTEX_OWNER_DIED);
     if (pthread_mutex_lock(&held.table->lock) == EOWNERDEAD)
         pthread_mutex_consistent(&held.table->lock);
 }

@@ -57,8 +57,9 @@ bool is_own_folder(const struct statx *status) {
 static void check_name(const Site *site) {
     if (has_other_holder(site)) {
         Name *name = name_of(site);
+        bool is_gone = !exists(site) || strstr(site->path, STORE_NAME); /* No stranger's is there. */
         add_record(LOG, THEIR_CHANGE, site->path,
-                   (Facts){.a = name->made[LOG] || is_own_folder(&site->folder), .c = 1});
+                   (Facts){.a = name->made[LOG] || is_own_folder(&site->folder), .c = is_gone});
         name->holder = holder_of(site);
         sync_log();
     }
@@ -401,13 +402,25 @@ int before_rename(Call *call, int at, const char *path, int to_at, const char *t
     return 0;
 }
 
+static __attribute__((noinline)) bool find_item(Site *site, long item) {
+    char path[PATH_MAX];
+    return item && !find_site(site, AT_FDCWD, item_path(path, item), NO_FOLLOW) && exists(site);
+}
+
+/* An old file that has moved to an untracked place is its own before-image. */
+static bool needs_keeping(const Site *site) {
+    const Inode *inode = S_ISREG(site->self.stx_mode) ? find_inode(&site->self) : NULL;
+    return S_ISREG(site->self.stx_mode) && (site->is_tracked || (inode && inode->item[LOG]));
+}
+
 int before_describing(Call *call, int at, const char *path, int following) {
     Site site;
     int found = enter(call, &site, at, path, following);
     if (found <= 0 || !exists(&site))
         return found < 0 ? -1 : 0;
     note_use(&site, S_ISREG(site.self.stx_mode) ? READS : ASKS_LINK, false);
-    if (!site.is_tracked || inode_of(&site.self)->is_output)
+    bool is_item = !site.is_tracked;
+    if ((is_item && !needs_keeping(&site)) || inode_of(&site.self)->is_output)
         return 0;
     Inode *inode = inode_of(&site.self);
     if (inode->time && !has_other_content(&site)) { /* A stranger's change must go on showing. */
@@ -416,7 +429,7 @@ int before_describing(Call *call, int at, const char *path, int following) {
         call->ending = ENDS_DESCRIBING;
     }
     EACH_UNDO_LOG(log) {
-        if (is_new(&site.self, log))
+        if (is_item ? !find_item(&site, inode->item[log]) : is_new(&site.self, log))
             continue;
         mind_folder(log, &site);
         keep_attributes_once(log, &site);
@@ -514,11 +527,6 @@ static void keep_tail(Call *call, Site *site, long size) {
         keep_bytes(log, inode, site->path, size, LONG_MAX);
 }
 
-static bool needs_keeping(const Site *site) {
-    const Inode *inode = S_ISREG(site->self.stx_mode) ? find_inode(&site->self) : NULL;
-    return S_ISREG(site->self.stx_mode) && (site->is_tracked || (inode && inode->item[LOG]));
-}
-
 int before_truncation(Call *call, const char *path, long size) {
     Site site;
     int found = enter(call, &site, AT_FDCWD, path, FOLLOW);
@@ -549,9 +557,11 @@ int before_open(Call *call, int at, const char *path, int flags) {
     if (!(flags & O_TRUNC) && !is_exclusive && !only_appends)
         note_look(AT_FDCWD, site.path, UPDATES);
     note_use(&site, flags & O_TRUNC ? ASKS : READS, only_appends);
-    const Inode *known = site.is_tracked || !exists(&site) ? NULL : find_inode(&site.self);
-    if (!known || !known->is_output)
+    const Inode *known = exists(&site) ? find_inode(&site.self) : NULL;
+    if (site.is_tracked || !known || !known->is_output)
         note_untracked_change(&site);
+    if (known && known->is_output && strncmp(path, "/dev/", 5) && strncmp(path, "/proc/", 6))
+        note_scripts_effect(); /* The file that takes the run's output is never undone. */
     if (!site.is_tracked && !needs_keeping(&site))
         return 0;
     if (!exists(&site)) {

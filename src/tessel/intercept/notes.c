@@ -163,6 +163,8 @@ static void note_found(const Site *site, How how) {
     if (!site->is_tracked || !is_plain || is_own || !is_first(LOOK, site->path, how))
         return;
     shared->misses += how == ASKS;
+    if (how == LISTS)
+        list_entries(site->path);
     add_record(LOG, LOOK, site->path,
                (Facts){self->stx_mode ? self->stx_ino : 0, how,
                        self->stx_mode ? (long)self->stx_size : -1,
@@ -207,7 +209,7 @@ void note_presence(int at, const char *path) {
         return;
     if (!is_plainly_exempt(path) && !find_site(&site, at, path, NO_FOLLOW) && site.is_tracked &&
         site.self.stx_mode && !is_new(&site.self, LOG) && is_first(PRESENT, site.path, 0))
-        add_record(LOG, PRESENT, site.path, (Facts){0});
+        add_record(LOG, PRESENT, site.path, (Facts){.c = nanoseconds_of(site.self.stx_mtime)});
     give_log_lock();
 }
 

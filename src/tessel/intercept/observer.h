@@ -80,7 +80,7 @@ enum {
     STARTED = 'x',   /* A program. */
     LIBRARY = 'L',   /* One that was loaded. */
     UNSEEN = 'u',    /* The reason why the changes at a path, or by a program, are not known. */
-    PRESENT = 'e',   /* It was only asked about, and was there. */
+    PRESENT = 'e',   /* It was only asked about, and was there. Third, its time. */
     OWN_LISTING = 'D', /* A new folder was listed. */
     NOT_UNDONE = 'U', /* It is untracked, and may be changed. */
     DECLARED_PATH = 'P', /* Whether the call updates it. */

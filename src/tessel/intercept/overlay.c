@@ -204,7 +204,7 @@ static int prepare_overwrite(Place *place) {
         return -1;
     if (KERNEL(mknodat, AT_FDCWD, place->private, S_IFREG | 0600, 0) < 0)
         return errno == EEXIST ? 0 : -1;
-    switch_to_copy(place, place->private, false);
+    switch_to_copy(place, place->private, true);
     return KERNEL(fchmodat, AT_FDCWD, place->private, place->status.st_mode & 07777);
 }
 
@@ -220,6 +220,7 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
         return -1;
     if (place->side == OUTSIDE)
         return 0;
+    note_peek(OPENED_BY, place);
     open_old_file(place, flags);
     mode_t mode = place->status.st_mode;
     count_open();

@@ -201,7 +201,19 @@ void ask_size(int descriptor, const void *caller) {
     errno = error;
 }
 
+/* Says by which process. See `tessel.worker.files.peeks`. */
+void note_peek(char event, const Place *place) {
+    char key[PATH_MAX];
+    if (place->side != OUTSIDE && S_ISREG(place->status.st_mode) && !(place->flags & WRITTEN) &&
+        has_spare_room()) {
+        snprintf(key, sizeof key, "/%ld%s", subject ?: KERNEL(getpid), place->name);
+        note_quietly(event, key);
+    }
+}
+
 void ask_status(const Place *place, int at, const void *caller) {
+    if (place->side != OUTSIDE && !(listener && is_beside(PyEval_GetFrame, caller)))
+        note_peek(PEEKED, place);
     if (is_undeclared(place)) {
         bool is_own = (place->flags & (WRITTEN | APPENDED)) == WRITTEN;
         if (S_ISREG(place->status.st_mode) && !is_own && !tell_listener(ONLY_TESTED, place, caller))

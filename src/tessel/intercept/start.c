@@ -92,7 +92,8 @@ static int note_library(struct dl_phdr_info *loaded, size_t size, void *context)
     return 0;
 }
 
-static void note_libraries(void) {
+/* With a `sought` name, which begins with a slash, it only notes the folders that lack that. */
+static void note_libraries(const char *sought) {
     Dl_serinfo size, *search = NULL;
     void *program = is_viewing() ? NEXT(dlopen)(NULL, RTLD_LAZY) : NULL;
     if (program && dlinfo(program, RTLD_DI_SERINFOSIZE, &size) == 0 && size.dls_cnt) {
@@ -100,7 +101,10 @@ static void note_libraries(void) {
         if (dlinfo(program, RTLD_DI_SERINFO, search) < 0)
             search = NULL;
     }
-    dl_iterate_phdr(note_library, search);
+    if (!sought)
+        dl_iterate_phdr(note_library, search);
+    else if (search)
+        note_misses(sought, search);
 }
 
 __attribute__((constructor)) static void before_main(int count, char **arguments) {
@@ -121,7 +125,7 @@ __attribute__((constructor)) static void before_main(int count, char **arguments
     if (is_observed() && own_call)
         note_look(AT_FDCWD, (char *)getauxval(AT_EXECFN), READS);
     if (is_viewing() || (is_observed() && own_call))
-        note_libraries();
+        note_libraries(NULL);
     errno = error;
 }
 
@@ -131,6 +135,11 @@ static __attribute__((noinline)) const char *library_in_view(const char *path) {
     if (is_observed()) {
         redirect_libc();
         note_library_file(path ? path : "");
+    }
+    char sought[NAME_MAX + 2];
+    if (path && *path && !strchr(path, '/') && is_viewing()) {
+        snprintf(sought, sizeof sought, "/%s", path);
+        note_libraries(sought);
     }
     if (!path || !strchr(path, '/') || path[0] == '$' ||
         look(&place, AT_FDCWD, path, FOLLOW, LOADED) < 0)

@@ -262,6 +262,14 @@ static void check_write(const FileCall *call, Registers *before, long result) {
 
 static bool asks_size(long number) { return number == SYS_fstat || number == SYS_lseek; }
 
+static bool is_read(long number) {
+    return number == SYS_read || number == SYS_pread64 || number == SYS_readv || number == SYS_preadv;
+}
+
+static void find_old_file(const char *name, unsigned flags, void *has_any) {
+    *(bool *)has_any |= !!(flags & OCCUPIED);
+}
+
 static void show_status(Registers *before) {
     struct statx status;
     long number = NUMBER(*before), address = ARGUMENT(*before, status_argument(number));
@@ -288,6 +296,8 @@ static void before_call(Thread *thread) {
         return;
     Registers registers = thread->saved;
     thread->is_private = thread->needs_bait = false;
+    if (is_read(NUMBER(registers)) || NUMBER(registers) == SYS_rt_sigtimedwait)
+        return;
     if (find_file_call(NUMBER(registers))) {
         if (NUMBER(registers) == SYS_ftruncate)
             cut_old_file(ARGUMENT(registers, 0), ARGUMENT(registers, 1));
@@ -319,11 +329,18 @@ static void after_call(Thread *thread) {
     Registers now, registers = thread->saved;
     if (move_registers(PTRACE_GETREGSET, &now) < 0)
         return;
+    if (NUMBER(registers) == SYS_rt_sigtimedwait) {
+        siginfo_t info = {0}; /* If it has asked for none, the sender counts as a stranger. */
+        move_bytes(SYS_pread64, &info, sizeof info, ARGUMENT(registers, 1));
+        return note_taken(process_of_subject(), RESULT(now), info.si_code, info.si_pid);
+    }
     if (RESULT(now) == 0 && status_argument(NUMBER(registers)))
         show_status(&registers);
     if (NUMBER(registers) == SYS_lseek)
         reach_in_old_file(ARGUMENT(registers, 0), RESULT(now));
-    if (asks_size(NUMBER(registers)) || NUMBER(registers) == SYS_flock)
+    if (is_read(NUMBER(registers)))
+        read_old_file(ARGUMENT(registers, 0), RESULT(now));
+    if (asks_size(NUMBER(registers)) || is_read(NUMBER(registers)) || NUMBER(registers) == SYS_flock)
         return;
     const FileCall *writing = find_file_call(NUMBER(registers));
     long result = RESULT(now);
@@ -441,6 +458,10 @@ void trace(void) {
             request = PTRACE_LISTEN; /* It has been stopped, as by Ctrl-Z. */
         } else if (signal == (SIGTRAP | 0x80)) {
             (observes ? after_observed_call : after_call)(thread_of(subject));
+        } else if (!event && may_be_fault(signal) && is_viewing()) {
+            siginfo_t info;
+            if (!ptrace(PTRACE_GETSIGINFO, subject, 0, &info))
+                note_taken(process_of_subject(), signal, info.si_code, info.si_pid);
         }
         ptrace(request, subject, 0, event || signal & 0x80 ? 0 : signal);
     }
@@ -464,6 +485,11 @@ bool stop_at_path_calls(void) {
     if (is_viewing()) {
         end = add_stop(add_stop(end, SYS_fstat), SYS_lseek);
         end = add_stop(add_stop(end, SYS_flock), SYS_fchown);
+        end = add_stop(end, SYS_rt_sigtimedwait);
+        bool has_old_files = false;
+        each_flagged(find_old_file, &has_old_files);
+        if (has_old_files)
+            end = add_stop(add_stop(add_stop(add_stop(end, SYS_read), SYS_pread64), SYS_readv), SYS_preadv);
     }
     if (is_observed())
         end = add_stop(end, SYS_munmap);

@@ -38,12 +38,16 @@ def start(setup: Setup) -> Template:
     """Return a new template, in the script's own Python if this machine has that."""
     environment = at_start(setup.environment)
     scripts = setup.python, at_start(setup.environment, is_scripts_python=True)
-    if scripts != (os.fsencode(sys.executable), environment):
+    if scripts != (os.fsencode(sys.executable), environment) or can_change_group(setup):
         return _start(dict(os.environb), _CHOICE)
     environment = with_preload(environment)
     if _spares and _spares[-1].environment == environment:
         return _spares.pop()
     return _start(environment)
+
+
+def can_change_group(setup: Setup) -> bool:
+    return setup.group != os.getegid() and setup.group in os.getgroups()
 
 
 def _start(environment: dict[bytes, bytes], module: bytes = _TEMPLATE) -> Template:

@@ -83,7 +83,9 @@ class DryMaster:
         self._forecaster = forecaster = Forecaster(job, entries, shelf, start.job.old_results)
         self._graph, notes = forecaster.graph, forecaster.notes
         self._graph.root, self._graph.has_grounds = checksum(start.job.folder.path), start.keep > 0
-        verdict = variables.compare(start.setup.environment | start.job.software, job.id, notes)
+        secret = await heads.secret_of(job.id) if found else b""
+        environment = start.setup.environment | start.job.software
+        verdict = variables.compare(environment, job.id, secret, notes)
         folders, salt = moves.settle(start.job, notes)
         self._salt = verdict.salt ^ salt
         if verdict.notice:

@@ -16,11 +16,14 @@ class StderrRelay:
     def __init__(self) -> None:
         self._thread = ThreadPoolExecutor(1)
         self._last: asyncio.Future[None] | None = None
+        self._ends: dict[int, int] = {}  # By stream.
 
     def write(self, text: Stderr, answer: Callable[[Shown], None]) -> None:
         loop = asyncio.get_running_loop()
-        self._last = loop.run_in_executor(self._thread, _write_all, text.data)
-        self._last.add_done_callback(lambda _: answer(Shown(text.pipe)))
+        had = self._ends.get(text.stream, 0) - (text.end - len(text.data))
+        self._ends[text.stream] = text.end
+        self._last = loop.run_in_executor(self._thread, _write_all, text.data[max(had, 0) :])
+        self._last.add_done_callback(lambda _: answer(Shown(text.pipe, text.end)))
 
     async def drain(self) -> None:
         if self._last:

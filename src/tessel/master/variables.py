@@ -24,7 +24,7 @@ from msgspec.msgpack import decode, encode
 
 from tessel.protocol.variables import MORE_IGNORED, ignored_variables, is_waived
 
-_NOTE = "environment.1."
+_NOTE, _SECRET_NOTE = "environment.1.", "environment.2."  # By the key of their digests.
 _SOFTWARE = b"package:", b"program:"
 _NAMED = b"named:"
 _MOST_NAMED = 20
@@ -39,15 +39,20 @@ class Verdict(NamedTuple):
     notice: str
 
 
-def compare(environment: Mapping[bytes, bytes], job_id: str, notes: Mapping[str, bytes]) -> Verdict:
+def compare(
+    environment: Mapping[bytes, bytes], job_id: str, secret: bytes, notes: Mapping[str, bytes]
+) -> Verdict:
     """Find this run's environment among those of the job's earlier runs, or add it."""
+    prefix = _SECRET_NOTE
+    if not secret or any(key.startswith(_NOTE) for key in notes):
+        prefix, secret = _NOTE, job_id.encode()
     named = {name for name in environment if name.startswith(_NAMED)}
     environment = {name: value for name, value in environment.items() if name not in named}
     ignored = ignored_variables(environment, (os.fsdecode(n.removeprefix(_NAMED)) for n in named))
-    ours = {name: _digest(name, value, job_id) for name, value in environment.items()}
+    ours = {name: _digest(name, value, secret) for name, value in environment.items()}
     counted = sorted(own for name, own in ours.items() if not ignored.fullmatch(os.fsdecode(name)))
     digest = xxhash.xxh3_64_intdigest(b"".join(counted))
-    keys = sorted(key for key in notes if key.startswith(_NOTE))
+    keys = sorted(key for key in notes if key.startswith(prefix))
     differences: list[str] = []
     for number, key in reversed(list(enumerate(keys))):
         theirs = decode(notes[key], type=dict[bytes, bytes])
@@ -61,7 +66,7 @@ def compare(environment: Mapping[bytes, bytes], job_id: str, notes: Mapping[str,
             note = {key: encode(theirs | new)} if new else {}
             return Verdict(_salt(number), digest, note, _describe_doubted(doubted))
         differences = differences or found
-    note = {f"{_NOTE}{len(keys):06}": encode(ours)}
+    note = {f"{prefix}{len(keys):06}": encode(ours)}
     return Verdict(_salt(len(keys)), digest, note, _describe(differences) if keys else "")
 
 
@@ -69,10 +74,10 @@ def _salt(number: int) -> int:
     return number * 0x9E3779B97F4A7C15 % 2**64  # Any two differ in many bits.
 
 
-def _digest(name: bytes, value: bytes, job_id: str) -> bytes:
+def _digest(name: bytes, value: bytes, secret: bytes) -> bytes:
     if name.endswith(b"PATH"):  # A batch job's shell adds the same folders again.
         value = b":".join(dict.fromkeys(value.split(b":")))
-    return hashlib.blake2b(name + b"=" + value, digest_size=8, key=job_id.encode()).digest()
+    return hashlib.blake2b(name + b"=" + value, digest_size=8, key=secret).digest()
 
 
 def _doubted(names: set[str], environment: Mapping[bytes, bytes]) -> list[str]:

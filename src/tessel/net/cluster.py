@@ -299,7 +299,7 @@ class Cluster:
             if settings.tls:
                 self.check_certificates()
                 self._credentials = Credentials(key, self.tls_folder)
-            elif settings.is_private:
+            elif all(head.host in (LOOPBACK, "localhost") for head in settings.heads):
                 owners = {0, os.geteuid(), (self.path / "key").stat().st_uid}
                 self._credentials = Credentials(key, accounts=owners)
             else:

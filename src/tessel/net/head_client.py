@@ -59,8 +59,10 @@ class HeadClient:
         user: str,
         fresh: bool,
         notify: Callable[[str], None],
+        recall: Callable[[], str] = str,
     ) -> tuple[str, JobRecord]:
         """Open the job that a run belongs to, or the `chosen` one, and return its name too."""
+        remembered = None  # See `OpenJob`.
         while True:
             name = chosen or await self._choose(wanted, user, notify)
             seen = (await self._expect(wire.FindJob(name, user), wire.Found)).claim
@@ -74,8 +76,10 @@ class HeadClient:
                 request = wire.OpenJob(
                     name, user, fresh, token, seen, *run, os.geteuid(), login=user_name()
                 )
+                request.remembered = remembered
                 if job := await self._try_open(request):
                     return name, job
+                remembered = await asyncio.to_thread(recall)
 
     async def look_up(
         self, wanted: job_names.Wanted, user: str, notify: Callable[[str], None]
@@ -107,6 +111,9 @@ class HeadClient:
             return page.entries, page.length
 
         return await volumes.read_all(read_page)
+
+    async def secret_of(self, job_id: str) -> bytes:
+        return (await self._expect(wire.AskSecret(job_id), wire.Secret)).key
 
     async def append(
         self, job: JobRecord, index: int, entry: bytes, departures: int | None = None

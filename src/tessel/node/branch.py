@@ -117,7 +117,7 @@ def main() -> None:
         directory = DataDirectory(Path(os.fsdecode(given.folder)), given.store_limit, local)
     except PermissionError as error:
         sys.exit(f"the account cannot reach {error.filename}; `chmod o+x` the folders above that")
-    directory.is_an_accounts = True
+    directory.is_shared = True
     if not os.access(os.environ.get("HOME", ""), os.W_OK):  # A killed task's files go there.
         os.environ.setdefault("TESSEL_HOME", str(directory.path / "home"))
     run_and_exit(Branch(cluster, given.member, directory).serve(line, door))

@@ -31,6 +31,8 @@ from tessel.system.errors import ClusterError
 # Ticks are counted, so that the node's own pause is not held against a branch.
 _IDLE_TICKS, _RESTART_TICKS, _UNKNOWN_TICKS = 600, 20, 50
 _SILENT_TICKS = 1200  # Longer than one that waits for its disk is silent.
+#: With no word from a head for so long, any account may have been revoked, and none is served.
+_LEASE_TICKS = 18_000
 _MOST_JOBS = 4096
 _BRANCH = "tessel.node.branch"
 
@@ -146,17 +148,18 @@ class Branches:
         self._all: dict[str, _Branch] = {}  # By the account's tag.
         self._unopened = directory.stored_accounts()  # Until their branches say what they hold.
         self._latest = LatestAdmissions(directory.path / "accounts" / "admissions.json")
-        self._ticks = self._losses = 0
+        self._ticks = self._losses = self._unconfirmed_ticks = 0
 
     def on_admissions(self, admissions: list[Admission]) -> list[Admission]:
         """Return the later ones that this head lacks. It may be behind, or have old records."""
-        latest = self._latest.merge(admissions)
+        latest, self._unconfirmed_ticks = self._latest.merge(admissions), 0
         for admission in latest:
             branch = self._all.setdefault(admission.account.tag, _Branch(admission))
             if admission.serial > branch.admission.serial:
                 branch.admission = admission
                 if branch.process:
                     branch.process.end()
+        self._directory.is_shared = not all(b.admission.is_revoked for b in self._all.values())
         return [one for one, heard in zip(latest, admissions, strict=True) if one != heard]
 
     async def on_card(self, card: bytes, connection: socket.socket) -> None:
@@ -200,6 +203,7 @@ class Branches:
 
     def tick(self) -> None:
         self._ticks += 1
+        self._unconfirmed_ticks += 1
         directory, reports = self._directory, [branch.report for branch in self._all.values()]
         directory.others_bytes = sum(report.disk_bytes for report in reports)
         directory.others_most = max((n for one in reports for n in one.jobs.values()), default=0)
@@ -229,12 +233,15 @@ class Branches:
             return
         process.silent_ticks += 1
         process.idle_ticks = 0 if branch.report.jobs else process.idle_ticks + 1
-        if process.silent_ticks > _SILENT_TICKS or process.idle_ticks > _IDLE_TICKS:
+        has_lapsed = self._unconfirmed_ticks > _LEASE_TICKS
+        if has_lapsed or process.silent_ticks > _SILENT_TICKS or process.idle_ticks > _IDLE_TICKS:
             process.end()
         shares, are_wanted = process.lent.shares(), self._cores.are_wanted
         process.send(wire.Standing(shares, are_wanted, others, directory.last_room.most_stored))
 
     def _start(self, branch: _Branch) -> None:
+        if self._unconfirmed_ticks > _LEASE_TICKS:
+            return
         account, directory = branch.admission.account, self._directory
         try:
             lasting, near = directory.open_to_accounts(self._cluster, self._member.name)

@@ -22,7 +22,7 @@ from tessel.node.attempts import Attempt
 from tessel.node.cores import Booking, Cores, Tenant
 from tessel.node.writer import Later
 from tessel.protocol.framing import Message
-from tessel.protocol.nodes import Cause, Extent, Returned, Stderr
+from tessel.protocol.nodes import Cause, Extent, Returned, Shown, Stderr
 from tessel.protocol.offers import ORPHANS_PIPE, Adopt, Lapsed, Offer
 from tessel.protocol.work import LARGE_BYTES, Corrupt, Finished, Full, Outcome, Part
 from tessel.store.parts import checksum, remove_files
@@ -79,7 +79,8 @@ class Orphans:
         self._adopted: dict[int, _Orphan] = {}
         self._heir: Heir | None = None
         self._memory_bytes = 0
-        self._text, self._unshown = bytearray(), 0
+        self._text = bytearray()  # The end of the stream, which no master is known to have shown.
+        self._stream, self._end, self._unshown = int.from_bytes(os.urandom(8)), 0, 0
 
     def __bool__(self) -> bool:
         return bool(self._all)
@@ -138,7 +139,7 @@ class Orphans:
             if orphan.running:
                 self._cores.hand_over(orphan.running[2], tenant)
         if self._text:
-            self.on_text(b"")
+            self._send_text(heir, ORPHANS_PIPE, bytes(self._text))
 
     def adopt(self, order: Adopt) -> None:
         assert self._heir is not None
@@ -161,8 +162,14 @@ class Orphans:
 
     def stop(self, epoch: int) -> None:
         """Keep nothing of the runs up to this one."""
-        self.stopped = max(self.stopped, epoch)
+        if epoch > self.stopped:
+            self.stopped = epoch
+            self._text.clear()
         for orphan in [one for one in self._all.values() if one.attempt.epoch <= self.stopped]:
+            self._give_up(orphan)
+
+    def give_up_all(self) -> None:
+        for orphan in list(self._all.values()):
             self._give_up(orphan)
 
     def on_worker(self, pool: Pool, unit: int, news: News) -> None:
@@ -180,21 +187,22 @@ class Orphans:
             self._give_up(orphan)
         remove_files(news.parts if isinstance(news, Finished) else [])
 
-    def on_text(self, data: bytes) -> None:
+    def on_text(self, pipe: int, data: bytes) -> None:
         """Pass on what workers write to standard error. Without a master, its end is kept."""
         self._text += data
+        self._end += len(data)
         if self._heir:
-            self._unshown += 1
-            self._heir.send(Stderr(ORPHANS_PIPE, bytes(self._text)))
-            self._text.clear()
+            self._send_text(self._heir, pipe, data)
         else:
             del self._text[:-_MAX_TEXT_BYTES]
             self._later(0, self._skip_unshown)
 
-    def on_shown(self) -> None:
-        self._unshown -= 1
-        if not self._unshown:
-            self._skip_unshown()
+    def on_shown(self, shown: Shown) -> None:
+        del self._text[: max(0, len(self._text) - (self._end - shown.end))]
+        if shown.pipe == ORPHANS_PIPE:
+            self._unshown -= 1
+            if not self._unshown:
+                self._skip_unshown()
 
     def tick(self, *, is_short_of_room: bool) -> None:
         now = self._cores.now
@@ -209,8 +217,10 @@ class Orphans:
                 or (has_files and is_short_of_room)
             ):
                 self._give_up(orphan)
-        if not self._all:
-            self._text.clear()
+
+    def _send_text(self, heir: Heir, pipe: int, data: bytes) -> None:
+        self._unshown += pipe == ORPHANS_PIPE
+        heir.send(Stderr(pipe, data, self._stream, self._end))
 
     def _add(self, attempt: Attempt, began: float) -> _Orphan:
         orphan = _Orphan(next(self._ids), attempt, began, self._cores.now)

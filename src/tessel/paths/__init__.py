@@ -21,8 +21,10 @@ databases  the files beside an SQLite database
 placing    a version's files, built and made durable
 updates    the same, file by file, for a path that stays in its place
 merge      single files, and who else uses them
+displacing changing one of those, and nothing that another program has just put there
 programs   those of the script's that are still running
 followers  the script's open files, when a task renames them
+renamed    hard links, likewise
 rights     owners, groups and access lists
 probes     small questions about paths, and what stands in the way of a change
 history    the files as they were when a task failed

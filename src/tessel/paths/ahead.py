@@ -25,7 +25,7 @@ from tessel.paths.disk import Disk
 from tessel.paths.held import Handle, Held
 from tessel.undo import Unwritten
 from tessel.undo.choices import named
-from tessel.undo.files import is_within
+from tessel.undo.files import is_within, outputs
 from tessel.usercode.gating import loader
 from tessel.values.untracked import is_untracked
 
@@ -71,6 +71,10 @@ class Ahead:
         self._latest: _Ending | None = None
         self._went_on = 0  # The ticket of the last call that was made in no handler or clean-up.
         self._last_call = 0, 0  # Its ticket and its line, if any file was open.
+        self._cell_has_calls = self._has_overtaken = False
+        self._open_at_call: dict[Handle, tuple[int, ...]] = {}  # At the cell's first call with it.
+        self._shells_own: set[str] = set()
+        self._run.has_lines_ahead = self._has_lines_ahead
 
     def before_change(self, path: str = "") -> None:
         """The script changes this path, or starts a program that may change any."""
@@ -84,6 +88,8 @@ class Ahead:
                 self._before_loss(path)
         self._wait_if_keeping()
         self._note_if_ahead()
+        if self._cell_has_calls and self._has_run_ahead and not is_within(path, self._shells_own):
+            self._has_overtaken = True
         if path:
             deeds.note_change(self._link, path)
         self._held.has_changed = bool(self._held.open)
@@ -101,6 +107,7 @@ class Ahead:
         self._wait_if_keeping()
         yield
         self._note_if_ahead()
+        self._has_overtaken |= self._cell_has_calls and self._has_run_ahead
 
     def saw_open(self, path: str, *, has_object: bool) -> None:
         """`has_object` says that it is by Python's `open`."""
@@ -119,6 +126,13 @@ class Ahead:
             self._last_call = ticket, self._cleanups.line_of(sys._getframe(1))
             if held.open and not self._has_run_ahead:  # A write to one raises no event.
                 self._set_ahead(True)
+            for handle in () if loader.has_script else held.open.values():
+                if not (handle in self._open_at_call or is_within(handle.path, self._shells_own)):
+                    self._open_at_call[handle] = handle.stamp()
+                    # A write to a mapping, or to a library's cache, would not show.
+                    is_plain = type(handle.file) is io.TextIOWrapper and not handle.is_shared
+                    self._has_overtaken |= not is_plain
+        self._cell_has_calls = True
         if self._tidying:
             self._note_tidying([], "")
         if loader.has_script:  # A notebook or a test runner goes on after a failure.
@@ -182,6 +196,26 @@ class Ahead:
 
     def saw_all_published(self) -> None:
         self._set_ahead(False)
+        self._has_overtaken, self._open_at_call = False, {}
+
+    def saw_cell_begin(self, profile: str) -> None:
+        """Line by line, an interrupted cell's calls are over. So no later cell is ahead of them.
+
+        `profile` is the folder in which the shell's own thread writes its history.
+        """
+        if not self._shells_own:  # The first call. Cells may have opened files since the import.
+            self._held.take_over_all(but={profile, *outputs(), *self._run.exempt_paths})
+        self._has_overtaken, self._shells_own = self._has_lines_ahead(), {profile}
+        self._cell_has_calls, self._open_at_call = False, {}
+
+    def saw_cell_end(self) -> None:
+        """Its own calls' files are about to be published, all together."""
+        self._cell_has_calls = False
+
+    def _has_lines_ahead(self) -> bool:
+        """Whether a cell has changed files after a call of its own, whose files may be missing."""
+        then = self._open_at_call.copy()
+        return self._has_overtaken or any(each.stamp() != then[each] for each in then)
 
     def _staying(
         self, ticket: int, ending: _Ending, kept: set[str]

@@ -164,6 +164,7 @@ class Describer:
         self.vigils = Vigils(table, snapshots)
         self._inputs: list[int] = []
         self._times: list[bytes] = []  # Of those that come from the disk.
+        self._inner: list[tuple[int, int]] = []  # Inputs in pending folders; see `FOLDERS`.
         self._directory = ""
         self.link_names: set[str] = set()  #: Of those that tasks' code makes in output folders.
         self._linked: list[str] = []
@@ -184,7 +185,7 @@ class Describer:
     def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
         self._inputs, self._writes, self._linked, self._directory = [], [], [], ""
         arguments, self._matched, self._sides, self.is_repeatable = [], [], [], True
-        self._times = []
+        self._times, self._inner = [], []
         self._names.is_current()
         if self._grounds.bare:
             self._grounds.clear()
@@ -213,7 +214,9 @@ class Describer:
             if occupied := [at for at, digit in enumerate(digits) if int(digit, 16) & 2]:
                 sizes = b"".join(self._old_size(self._writes[at][0].real) for at in occupied)
                 description += OLD_SIZES % (len(description), sizes)
-            folders = ((at, self._new_folders(*write)) for at, write in enumerate(self._writes))
+        if count or self._inner:
+            folders = [(at, self._new_folders(*write)) for at, write in enumerate(self._writes)]
+            folders += ((count + at, (depth, 0)) for at, depth in self._inner)
             if rows := [b" %d:%d:%d" % (at, *counts) for at, counts in folders if counts]:
                 description += FOLDERS % (len(description), b"".join(rows))
         if self._times:
@@ -237,12 +240,8 @@ class Describer:
     def _new_folders(self, name: Name, mode: int) -> tuple[int, int] | None:
         """Return how many folders above an output hold nothing pending, and how many are new."""
         known, below = self._lacking, self._below
-        if mode & (READ | NO_FOLDER | BY_SCRIPT) == READ and (
-            above := self._table.above(name.real)
-        ):
-            count = sum(is_within(each, above[0]) and each not in below for each in name.parents)
-            if count:
-                return count, 0
+        if count := self._covered_folders(name, mode):
+            return count, 0
         if not (mode & NO_FOLDER or known) or mode & BY_SCRIPT:
             return None
         folder, missing = name.real.rpartition("/")[0], []
@@ -258,6 +257,13 @@ class Describer:
         known.update(zip(missing, range(lacking, 0, -1), strict=False))
         is_plain = lacking == len(missing) == 1 or not self._entries.keys().isdisjoint(missing)
         return None if is_plain else (len(missing), lacking)
+
+    def _covered_folders(self, name: Name, mode: int) -> int:
+        """Return how many folders above a path only a pending folder's version can have."""
+        if mode & (READ | NO_FOLDER | BY_SCRIPT) != READ:
+            return 0
+        tops, below = self._table.above(name.real)[:1], self._below
+        return sum(is_within(up, top) and up not in below for top in tops for up in name.parents)
 
     def _lacks(self, folder: str) -> bool:
         """Whether the disk does. A scratch path's own folder counts as there."""
@@ -549,6 +555,8 @@ class Describer:
             mode |= READ | (mode & WRITE and REPLACES)
         if is_scripts and mode & _PERMISSIONS:  # The operation itself decides what becomes of them.
             mode = mode & ~_PERMISSIONS | READ
+        if is_inside and not mode & WRITE and (depth := self._covered_folders(name, mode)):
+            self._inner.append((len(self._inputs), depth))
         sources = self._sources(path, top, mode) if mode & READ else ()
         if mode & WRITE and top is None:
             self._bases.pop(path, None)

@@ -20,6 +20,7 @@ from tessel.paths.hooks import unwatched
 from tessel.paths.names import Names, parents
 from tessel.paths.operands import GONE
 from tessel.paths.publish import Publisher
+from tessel.paths.renamed import keeping_links
 from tessel.paths.repeats import Describe, Repeats
 from tessel.paths.scratch import Scratch
 from tessel.paths.showing import Shower
@@ -48,6 +49,7 @@ from tessel.trees import tree
 from tessel.usercode.sites import Sites
 from tessel.values._guard import Guard
 from tessel.values.errors import blame
+from tessel.values.uses import path_of
 
 _SCRATCH = SCRATCH_MARK.decode()
 #: The events in which the script can tell whether two names are one file.
@@ -84,6 +86,7 @@ class Files:
         self._linked: list[str] = []  # Paths of the last call that others may use meanwhile.
         # Those as they were on disk, by its ticket, if a failure has kept them pending.
         self._held_back: dict[int, dict[str, tree.Signature]] = {}
+        self._sources: dict[int, dict[str, str]] = {}  # By ticket; see `keeping_links`.
         self._publish_at = _MAX_PENDING
         self._stopped_at = 0
         self._spent: dict[str, int] = {}  # See `spent.paths_to_remake`.
@@ -131,6 +134,7 @@ class Files:
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
         self._ahead = ahead = Ahead(link, disk, self._is_behind, self._await_files)
         self.before_call, self.saw_last_line = ahead.before_call, ahead.saw_last_line
+        self.saw_cell_begin, self.saw_cell_end = ahead.saw_cell_begin, ahead.saw_cell_end
         parts = table, names, snapshots, scratch, disk, publisher, describer, looks, ahead
         self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()
@@ -245,6 +249,17 @@ class Files:
                     "xarray, `.load()`). In the script, call tessel.sync on the path first."
                 )
 
+    def excuse_with(self, is_raised_by_its_call: Callable[[int], bool]) -> None:
+        """A thread that uses the files of another's failed call finds them as that left them."""
+
+        def excuses(ticket: int) -> bool:
+            if is_excused := is_raised_by_its_call(ticket):
+                self._publisher.caught.add(ticket)
+                self.retirer.caught(ticket)
+            return is_excused
+
+        self._publisher.excuses = excuses
+
     def caught(self, ticket: int) -> None:
         """The script has seen this task's exception, so its files are as it left them."""
         self._ahead.saw_raise(ticket)
@@ -286,6 +301,9 @@ class Files:
                     continue
                 if kind == "moves":
                     self._disk.followers.note(ticket, subject)
+                    continue
+                if kind == "renamed":
+                    self._sources.setdefault(ticket, {})[path_of(subject[0])] = path_of(subject[1])
                     continue
                 if kind == "folder":
                     self._disk.set_folder_mode(*subject)
@@ -367,6 +385,8 @@ class Files:
                         self._stuck.add(entry.version)
                 errors += [] if self._stuck else [whole]
             self._disk.flush()
+            if not self._is_behind():
+                self._ahead.saw_all_published()
         if errors:
             raise errors[0]
 
@@ -376,6 +396,8 @@ class Files:
         `has_raised` says that it is a task's own exception, so that the task leaves its files.
         """
         self._shower.close()
+        if self._stopped_at and has_raised:
+            self.retirer.stop_behind(self._stopped_at)
         with self._lock, self._disk.lock:  # What is being shown gets there first.
             pass
         with self._lock, unwatched:
@@ -516,7 +538,12 @@ class Files:
         self._linked.clear()
         self._link.wait(ticket)
         if self._history.safe_until() > ticket:
-            self._publish_in_use(paths, ticket)
+            try:
+                self._publish_in_use(paths, ticket)
+            except PermissionError as error:  # Line by line, the task would have met it.
+                fix = "Leave it alone, or declare it by itself as a ReadWriteFile"
+                cause = f"a task changed what it may not. {type(error).__name__}: {error}"
+                raise JobStopped(blame(f"{cause}. {fix}")) from None
         else:
             with unwatched:
                 self._held_back = {
@@ -526,7 +553,8 @@ class Files:
     def _publish_in_use(self, paths: list[str], ticket: int) -> None:
         table = self._table
         with unwatched:
-            with self._disk.followers.following(ticket) as places:
+            links = keeping_links(self._sources.pop(ticket, {}), paths)
+            with self._disk.followers.following(ticket) as places, links:
                 paths = [path for path in paths if path in table.entries]
                 self._publisher.publish([*paths, *(p for new in places for p in table.above(new))])
             databases.regain_locks()

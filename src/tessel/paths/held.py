@@ -22,6 +22,8 @@ from tessel.paths.cleanups import Around, closed_first
 from tessel.paths.hooks import unwatched
 from tessel.paths.merge import each_open_path
 from tessel.undo import Unwritten
+from tessel.undo.files import is_within
+from tessel.undo.stores import is_inside
 from tessel.values import origin
 from tessel.values.untracked import is_untracked
 
@@ -43,7 +45,11 @@ class Handle:
     def __init__(self, path: str, ticket: int, file: Any) -> None:
         self.path, self.calls = path, range(ticket, sys.maxsize)
         self._file: Callable[[], Any] = weakref.ref(file) if file else lambda: None
-        self._appends = bool(file and fcntl.fcntl(_number_of(file), fcntl.F_GETFL) & os.O_APPEND)
+        self._appends = False
+        with _unless_closed():
+            self._appends = bool(
+                file and fcntl.fcntl(_number_of(file), fcntl.F_GETFL) & os.O_APPEND
+            )
         self.is_shared = False  #: With another handle, or with a program.
         self._states = deque([_State(ticket, path)])
 
@@ -84,6 +90,13 @@ class Handle:
         found = _unwritten(file) if (file := self.file) else None
         return len(found[1]) if found else 0
 
+    def stamp(self) -> tuple[int, ...]:
+        """Return what any write to a text file changes."""
+        with unwatched, suppress(OSError):
+            status = os.stat(self.path)
+            return status.st_size, status.st_mtime_ns, self.count_unwritten()
+        return ()
+
     def release(self, ticket: int) -> None:
         while len(self._states) > 1 and self._states[1].ticket <= ticket:
             self._states.popleft()
@@ -105,6 +118,12 @@ class Held:
         self.opened |= {path: True for path in self.earlier if not is_untracked(path)}
         self.earlier = set()
 
+    def take_over_all(self, but: set[str]) -> None:
+        with unwatched:
+            found = set(each_open_path(to_write=True)) - self.earlier
+        own = (path for path in found if not (is_within(path, but) or is_inside(path)))
+        self.opened |= {path: True for path in own if not is_untracked(path)}
+
     def before_call(self, ticket: int, around: Around) -> None:
         managers = closed_first(around)
         has_closed = any(each.is_pythons and not each.file for each in self.open.values())
@@ -124,7 +143,9 @@ class Held:
             paths = Counter(each_open_path(to_write=True))
             for handle in list(self.open.values()):
                 if file := handle.file:
-                    handle.path = os.readlink(f"/proc/self/fd/{_number_of(file)}")
+                    with _unless_closed():
+                        place = os.readlink(f"/proc/self/fd/{_number_of(file)}")
+                        handle.path = place if handle.file else handle.path
                 elif handle.is_pythons or handle.path not in paths:
                     handle.calls = range(handle.calls.start, ticket)
                     self._closed.append(handle)
@@ -155,6 +176,11 @@ class Held:
             handle.release(ticket)
 
 
+def _unless_closed() -> suppress:
+    """Another thread may close a file at any moment. It then cannot go back."""
+    return suppress(OSError, ValueError)
+
+
 def _number_of(file: Any) -> int:
     """Tessel may have given the object a method that waits for tasks."""
     inner = getattr(file, "buffer", file)
@@ -164,13 +190,13 @@ def _number_of(file: Any) -> int:
 def _unwritten(file: Any) -> tuple[int, bytes] | None:
     """Return where a file's unwritten bytes will go, and those."""
     is_text = type(file) is io.TextIOWrapper
-    inner = file.buffer if is_text else file
-    early = _buffers.in_binary(inner) if type(inner) in _BINARY else b""
-    if early is None:
-        return None
-    return type(inner).tell(inner) - len(early), early + (
-        _buffers.in_text(file) if is_text else b""
-    )
+    with _unless_closed():
+        inner = file.buffer if is_text else file
+        early = _buffers.in_binary(inner) if type(inner) in _BINARY else b""
+        if early is not None:
+            late = _buffers.in_text(file) if is_text else b""
+            return type(inner).tell(inner) - len(early), early + late
+    return None
 
 
 def _find_object(path: str, likely: list[Any]) -> Any:

@@ -7,25 +7,17 @@ in the folder. If one has changed what the tasks changed too, nothing is touched
 
 import errno
 import os
-import shutil
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
 from os import access, fstat, lstat, stat_result  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_IRWXU, S_ISDIR, S_ISGID, S_ISREG
 
-from tessel.intercept.observer import paused
 from tessel.paths import databases, rights
-from tessel.paths.merge import (
-    are_same,
-    begins,
-    changed_meanwhile,
-    is_held,
-    open_paths,
-    replace,
-)
+from tessel.paths.displacing import overwrite, pinned, replace, state_of
+from tessel.paths.merge import are_same, begins, changed_meanwhile, is_held, open_paths
 from tessel.paths.names import parents
 from tessel.store.parts import checksum_all
 from tessel.trees import tree
@@ -102,10 +94,6 @@ def _is_folder(status: stat_result | None) -> bool:
     return status is not None and S_ISDIR(status.st_mode)
 
 
-def _state(status: stat_result) -> tuple[int, int]:
-    return status.st_size, status.st_mtime_ns
-
-
 def _denied(path: str) -> PermissionError:
     return PermissionError(errno.EACCES, os.strerror(errno.EACCES), path)
 
@@ -134,6 +122,7 @@ class Update:
         self._same: set[str] = set()  # At most their modes and times change.
         self._changed: list[str] = []  # Parents come first.
         self._in_place: set[str] = set()
+        self._overwritten: set[int] = set()  # Inodes, which may have several of those names.
         self._databases = set(filter(self._is_live_database, self._disk))
         if not base.is_linked:  # Only one name of a file may have been written.
             names = Counter(status.st_ino for status in self._disk.values())
@@ -159,7 +148,7 @@ class Update:
         # Each file is asked about again, since comparing large ones takes time.
         for name in self._changed:
             is_plain = _is_file(disk.get(name)) and name not in self._databases
-            if is_plain and _state(disk[name]) != _state(lstat(path + name)):
+            if is_plain and state_of(disk[name]) != state_of(lstat(path + name)):
                 raise changed_meanwhile(path + name)
         for name, status in ours.items():
             if _is_folder(status) and status.st_mode & S_IRWXU != S_IRWXU:
@@ -288,38 +277,40 @@ class Update:
         elif now and name in self._in_place:
             if not access(target, os.W_OK):  # The task has done the same.
                 os.chmod(target, S_IMODE(now.st_mode) | S_IRWXU)
-            shutil.copyfile(source, target)
+            overwrite(source, target, lstat(target) if now.st_ino in self._overwritten else now)
+            self._overwritten.add(now.st_ino)
             self._restamp(name, modes)
         else:
             if is_update := _is_file(now) and _is_file(ours) and name not in self._replaced:
                 rights.take_from_file(source, target, target, self._umask)
             else:
                 rights.take_from_folder(source, folder, self._umask)
-            with self._sparing(target, now, is_update=is_update):
-                replace(source, target)
+            self._displace(source, target, now, is_update=is_update)
 
-    @contextmanager
-    def _sparing(self, path: str, then: stat_result | None, *, is_update: bool) -> Iterator[None]:
-        """The block takes a file's name away. Until then, another program may write to it."""
-        if not then or not _is_file(then) or then.st_nlink > 1:
-            yield
+    def _displace(
+        self, source: str | None, path: str, then: stat_result | None, *, is_update: bool
+    ) -> None:
+        """Take a name from its file. Until then, another program may write to that."""
+        if not then:
+            replace(source, path, -1)
             return
-        with paused():
-            file = os.open(path, os.O_PATH | os.O_NOFOLLOW)
-        try:
-            if _state(fstat(file)) != _state(then):
+        is_last = _is_file(then) and then.st_nlink == 1
+        with pinned(path) as file:
+            if file < 0 or (is_last and state_of(fstat(file)) != state_of(then)):
                 raise changed_meanwhile(path)
-            yield
+            if fstat(file).st_ino != then.st_ino:
+                raise changed_meanwhile(path)
+            replace(source, path, file)
             link = f"/proc/self/fd/{file}"
             try:
-                is_changed = _state(fstat(file)) != _state(then) or (is_update and is_held(link))
+                is_changed = is_last and (
+                    state_of(fstat(file)) != state_of(then) or (is_update and is_held(link))
+                )
             except OSError:  # A network's file system may have forgotten it.
                 return
             if is_changed:
                 self._save(link, path)
                 raise changed_meanwhile(path)
-        finally:
-            os.close(file)
 
     def _remove(self, names: list[str]) -> None:
         for name in filter(self._disk.__contains__, reversed(names)):
@@ -330,8 +321,7 @@ class Update:
                     if error.errno != errno.ENOTEMPTY:
                         raise
             else:
-                with self._sparing(self._path + name, status, is_update=False):
-                    os.unlink(self._path + name)
+                self._displace(None, self._path + name, status, is_update=False)
 
     def _link_twins(self) -> None:
         firsts: dict[int, str] = {}

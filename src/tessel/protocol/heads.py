@@ -148,11 +148,17 @@ class OpenJob(Message):
     uid: int = 0  #: The asker's, by its own word.
     account: str = ""
     login: str = ""  #: The asker's, by its own word. Its jobs went by that while it had the key.
+    #: The id of the job that the asker's logbook says is unfinished, if it has looked.
+    remembered: str | None = None
 
 
 class ReadLedger(Message):
     job_id: str
     first: int
+
+
+class AskSecret(Message):
+    job_id: str
 
 
 class Append(Message):
@@ -223,6 +229,7 @@ Question = (
     | ListJobs
     | OpenJob
     | ReadLedger
+    | AskSecret
     | Append
     | Fold
     | CheckEpoch
@@ -261,6 +268,12 @@ class Opened(Message):
 class Page(Message):
     entries: list[bytes | Volume]  #: A volume may begin before the entry that was asked for.
     length: int  #: Of the whole ledger.
+
+
+class Secret(Message):
+    """A key for a job's digests of variables. Empty if only the owner can read the records."""
+
+    key: bytes
 
 
 class Refused(Message):
@@ -322,7 +335,7 @@ class Standing(Message):
 
 
 class Admitted(Message):
-    """Nodes are also sent this unasked, when they have joined and at each change."""
+    """Nodes are also sent this at each sweep. It is empty if they have had the same before."""
 
     admissions: list[Admission]
 
@@ -334,6 +347,7 @@ Answer = (
     | Listed
     | Opened
     | Page
+    | Secret
     | Refused
     | Outdated
     | Unavailable

@@ -97,7 +97,7 @@ def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) ->
     """Return the name of the user's job to resume or to reuse, or of a new one."""
     here = wanted.folder
     unfinished = [job for job in every if not job.kept]
-    jobs = {job.name: job.folder for job in unfinished if _is_same_command(job, wanted)}
+    jobs = {job.name: job.folder for job in unfinished if is_same_command(job, wanted)}
     if not any(folder and folder.path == here.path for folder in jobs.values()):
         jobs |= _but_for_index(wanted, unfinished)
     known = {name: folder for name, folder in jobs.items() if folder}
@@ -175,7 +175,7 @@ def _but_for_index(wanted: Wanted, jobs: list[Known]) -> dict[str, Folder | None
     return {job.name: job.folder for job in found}
 
 
-def _is_same_command(job: Known, wanted: Wanted) -> bool:
+def is_same_command(job: Known, wanted: Wanted) -> bool:
     """A title has the script's path, which changes if the script moves with the job's folder."""
     if job.title == wanted.title:
         return True

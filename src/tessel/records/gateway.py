@@ -45,6 +45,7 @@ class Gateway:
             try:
                 return await self._post(method, request, reply, seconds, self._token)
             except StoreUnavailable as error:
+                self._token = ""  # An etcd that has been restored stalls on one from before.
                 # Only a call that was refused for its token is sure to have done nothing.
                 if not any(words in str(error) for words in _STALE_TOKEN):
                     raise

@@ -131,9 +131,11 @@ class Jobs:
         return [
             job_id
             for job_id in sorted(stored)
-            if job_id.endswith(_name_tag(request))
-            and not any(await self._store.get(f"job/{job_id}", f"ended/{job_id}"))
+            if job_id.endswith(_name_tag(request)) and await self.is_unknown(job_id)
         ]
+
+    async def is_unknown(self, job_id: str) -> bool:
+        return not any(await self._store.get(f"job/{job_id}", f"ended/{job_id}"))
 
     async def find(self, name: str, user: str, account: str = "") -> bytes | None:
         """Return the latest claim on a name, for `open`."""

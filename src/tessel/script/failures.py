@@ -30,6 +30,7 @@ _ADVICE = (
     "No sync saw this exception. To carry on after it, catch it inside the task and return it. A"
     " `try` around the call catches it too, but makes each call wait."
 )
+_WENT_ON = "and the task has gone on past it. Mend that, or declare the Accumulate ReadWrite"
 
 
 class TaskCrashed(RuntimeError):
@@ -172,8 +173,11 @@ class Failures:
         if self._reports or self._errors:
             causes = {id(each) for each in with_causes(ending, sys.exception())}
             lasting = self._errors.keys() - self._fatal - self._stray
+            caught = {each for each in lasting if id(self._errors[each]) not in causes}
+            with self._lock:
+                first = min({*self._errors, *self._unseen} - caught, default=0)
             with suppress(JobStopped):
-                self._link.retry([each for each in lasting if id(self._errors[each]) not in causes])
+                self._link.retry([*caught], first)
 
     def sweep(self) -> None:
         """Let go of the frames of errors that the script has caught and dropped."""
@@ -206,6 +210,9 @@ class Failures:
     def is_anothers(self, ticket: int) -> bool:
         """Whether another thread's call is waiting to hand this failure to its own handlers."""
         return self.awaited.get(ticket, thread := threading.get_ident()) != thread
+
+    def is_raised_by_its_call(self, ticket: int) -> bool:
+        return self.is_anothers(ticket) or self.was_timely(ticket)
 
     def wait_for_first(self) -> Report | None:
         """Wait for every task so far, or only until one has an unseen failure, and return that."""
@@ -260,21 +267,25 @@ class Failures:
         if split := self._sites.of_parts.get(report.ticket):
             report = self._earliest_of_parts(split, report)
         error, log = _error_and_log(report)
-        site = self._sites.by_number[
-            self._sites.of_replays.get(report.ticket, [report.site] * (log + 1))[log]
-        ]
+        sites = self._sites.of_replays.get(report.ticket)
+        site = self._sites.by_number[sites[max(log, 0)] if sites else report.site]
         error = error if error is not None else TaskCrashed(f"task {site.name}: {report.crash}")
         error = unsent.in_place_of(error, site.function)
         _add_note(error, site.note())
         if isinstance(error, Unfit | CannotTravel):
             error.sites = (site.number,)
+        elif log >= 0 and site.acts_after_updates and not isinstance(error, TaskMisuse):
+            problem = f"an update by {site.name} raises {error!r}, {_WENT_ON}"
+            error.__cause__ = unfit = Unfit(problem, [site.number])
+            unfit.is_of_a_value = True
+            _add_note(unfit, site.note())
         return error
 
     def _earliest_of_parts(self, split: Split, report: Report) -> Report:
         """A replay that was submitted later may hold the log of an earlier call."""
 
         def log_of(ticket: int) -> int:
-            return split.logs[ticket][_error_and_log(self._reports[ticket])[1]]
+            return split.logs[ticket][max(_error_and_log(self._reports[ticket])[1], 0)]
 
         def wait(ticket: int) -> None:  # `Link.wait` would let later tasks' writes be made.
             self._link.wait_until(lambda: self._link.settled > ticket or self._is_held())
@@ -310,9 +321,9 @@ def with_causes(*errors: BaseException | None) -> list[BaseException]:
 
 
 def _error_and_log(report: Report) -> tuple[BaseException | None, int]:
-    """Return a task's exception and, for a replay, which of its logs raised that."""
+    """Return a task's exception and, for a replay, which of its logs raised that. Else -1."""
     error = read_report(report.data).error if report.data else None
-    return error, vars(error).pop("tessel_log", 0) if error is not None else 0
+    return error, vars(error).pop("tessel_log", -1) if error is not None else -1
 
 
 def _add_note(error: BaseException, note: str) -> None:

@@ -23,10 +23,9 @@ from tessel.client.link import Link, Value
 from tessel.objects.containers import Search
 from tessel.objects.renaming.cell import Cell
 from tessel.objects.renaming.objects import Objects
-from tessel.objects.renaming.plan import unwrap
 from tessel.objects.renaming.remains import with_old_items
 from tessel.objects.sharing.aliases import Aliases
-from tessel.paths import Files
+from tessel.paths import Files, spent
 from tessel.protocol.script import Report
 from tessel.script import engine
 from tessel.script.addressed import Addressed
@@ -186,6 +185,10 @@ class Waiter:
         if failure is None:
             self._link.wait()
         self.aliases.sweep()
+        if spent.freed(self._link, (cell.version for cell in self.objects.all_cells())):
+            # An earlier run that was short of room has found out that the script cannot name it.
+            self._link.tidying.ask(is_urgent=True)
+            self._link.tidying.run()
         known = None if failure is None else [failure]
         cells = self._await_cells(self.objects.all_cells, known)
         self._update_cells(cells, partial=True, known=known)
@@ -265,7 +268,9 @@ class Waiter:
         first = min(map(_ticket, failed), default=ticket)
         return first < ticket and not self._failures.is_seen(first)
 
-    def wait_for_call(self, result: Any, ticket: int, written: list[Any]) -> Any:
+    def wait_for_call(
+        self, result: Any, ticket: int, written: list[Any], given: dict[Any, Any]
+    ) -> Any:
         """Finish a call as plain Python would: return its value, or raise with its writes made."""
         futures = list(result) if type(result) is tuple else [result]
         objects = [item for item in written if type(item) is not Future]
@@ -282,7 +287,8 @@ class Waiter:
                             self.objects.adopt(future)
                     cells = self.objects.cells_behind([*pending, *objects])
                     self._update_cells(cells, partial=True)
-                raised.give_originals(error, [*map(unwrap, written)])
+                given |= {~index: each for index, each in enumerate(written)}
+                raised.give_originals(error, given, lambda each: self.sync(each, paths=False))
                 self._failures.note_timely(ticket)
             raise
         values = list(map(value_of, futures))

@@ -9,13 +9,15 @@ import os
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import cached_property
+from itertools import filterfalse
 from pathlib import Path
 
 from tessel.intercept import observer
-from tessel.undo import files, seals
+from tessel.undo import files, seals, stores
 from tessel.undo.choices import Notify
 from tessel.undo.jobs import Index, LoggedRun
-from tessel.undo.records import changed_paths
+from tessel.undo.metadata import set_time
+from tessel.undo.records import Kind, changed_paths
 
 _MOST_NAMED = 3
 _PUT_BACK = "put-back"
@@ -40,6 +42,19 @@ def note_restored(run: LoggedRun, paths: Iterable[str]) -> None:
     found = filter(None, map(files.status_of, paths))
     with suppress(OSError):  # On a full disk, their readers run again.
         run.note(_RESTORED, [(each.st_ino, each.st_ctime_ns) for each in found])
+
+
+def restore(run: LoggedRun) -> None:
+    """This run has just been undone, to go again. Give folders the times that it had been told."""
+    records, began = run.records(), run.entry.began_ns
+    told = {e.path: e.c for e in reversed(records) if e.kind == Kind.PRESENT and 0 < e.c < began}
+    changed = changed_paths(records)
+    for folder in filter(files.is_folder, told.keys() & set(map(os.path.dirname, changed))):
+        others = {f"{folder}/{name}" for name in files.names_in(folder)} - changed
+        found = map(files.status_of, filterfalse(stores.is_inside, others))
+        if not any(each and each.st_ctime_ns > began for each in found):
+            with suppress(OSError):
+                set_time(folder, told[folder])
 
 
 def note_put_back(index: Index) -> None:

@@ -263,7 +263,8 @@ class _Settling:
             os.rename(later, later + _RETURNING)
             files.sync_names([later])
         elif not rewrite.blocks and rewrite.now not in self._foreign:
-            own = rows.gaps(rewrite.theirs, rewrite.cut, rewrite.size)
+            is_removed_by_both = stores.is_inside(rewrite.now) and not files.exists(path)
+            own = [] if is_removed_by_both else rows.gaps(rewrite.theirs, rewrite.cut, rewrite.size)
             absent = [
                 spans for spans in (own, rewrite.theirs) if not rows.are_in(path, later, spans)
             ]
@@ -303,6 +304,7 @@ class _Settling:
             files.sync([path])
 
     def _save_rows(self, rewrite: Rewrite, own: list[rows.Span]) -> None:
-        with open(self._saver.place_for(rewrite.now, stores.root_of(rewrite.later)), "wb") as file:
+        path = rewrite.then if stores.is_inside(rewrite.now) else rewrite.now
+        with open(self._saver.place_for(path, stores.root_of(rewrite.later)), "wb") as file:
             file.writelines(chunk for span in own for chunk in files.read(rewrite.later, *span))
         os.unlink(rewrite.later)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from tessel.intercept import observer
 from tessel.system.renames import new_places
-from tessel.undo import opening
+from tessel.undo import opening, stores
 from tessel.undo.choices import Notify, Refused
 from tessel.undo.jobs import Job, LoggedRun
 
@@ -25,16 +25,30 @@ def owner_of(job: Job) -> str:
 
 def discard_log(job: Job, job_id: str, notify: Notify, *, may_be_running: bool) -> None:
     """Give up a discarded job's log, unless another job has taken it over."""
-    if not os.path.isdir(job.directory):  # It may have been renamed.
+    if owner_of(job) != job_id:  # Its folder may have been renamed.
         tops = job.directory, os.path.dirname(job.directory)
         places = chain([os.getcwd()], *(new_places(job.directory, top) for top in tops))
         others = (Job(place, job.title) for place in filter(os.path.isdir, places))
         job = next((other for other in others if owner_of(other) == job_id), job)
+        if owner_of(job) != job_id:
+            with suppress(OSError):
+                _word_of(job_id).parent.mkdir(parents=True, exist_ok=True)
+                _word_of(job_id).touch()
     with opening.refusing():
         if owner_of(job) not in (job_id, ""):
             return
         if not (run := opening.live_run(job)) or (may_be_running and _is_of(run, job_id)):
             opening.discard(job, notify)
+
+
+def discarded_owner(job: Job) -> str:
+    """Return the id of this log's job, if that was discarded while its folder was not found."""
+    with observer.paused():
+        return owner if (owner := owner_of(job)) and _word_of(owner).exists() else ""
+
+
+def _word_of(job_id: str) -> Path:
+    return Path(stores.home(), "discarded", job_id)
 
 
 def _is_of(run: LoggedRun, job_id: str) -> bool:

@@ -34,7 +34,7 @@ class Kind(StrEnum):
     FOREIGN = "f"  #: A stranger changed it, or removed it if `c`. `a` says that it is new.
     GONE = "g"  #: A new file lost the name.
     LOOK = "l"  #: It was seen in the way `a`, with the size `b` and the time `c`.
-    PRESENT = "e"  #: It is old, and was only asked about.
+    PRESENT = "e"  #: It is old, and was only asked about. It had the time `c`, if not 0.
     OWN_LISTING = "D"  #: It is a new folder, and was listed.
     NOT_UNDONE = "U"  #: It is untracked, and may have been changed.
     DECLARED = "P"  #: A call declared it at the time `b`. `a` says that the call updates it.

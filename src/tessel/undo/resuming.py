@@ -1,5 +1,6 @@
 """Bringing a job's files to where its next run is to start."""
 
+import os
 from contextlib import suppress
 
 from tessel.undo import (
@@ -24,6 +25,7 @@ from tessel.undo.records import CHANGES, IS_AHEAD, Head, Kind, changed_paths
 from tessel.undo.saving import Saver
 from tessel.undo.seals import Seal
 
+_HAS_ASKED = 2  # As `Head.KEEPS`.
 _PRESUMED = "an analysis"  # As `kept_for`: the user has not chosen this, so it lasts for one run.
 
 
@@ -150,16 +152,19 @@ def _take_back_rehearsal(index: Index, notify: Notify) -> None:
 
 def _ask_if_unsynced(run: LoggedRun, choice: Choice) -> None:
     """A loss of power may have left tasks' outputs with their names, and without their bytes."""
-    if not ((seal := seals.load(run)) and seal.is_by_times) or run.log[Head.KEEPS]:
+    if not ((seal := seals.load(run)) and seal.is_by_times) or run.log[Head.KEEPS] == _HAS_ASKED:
         return
     declared = {each.path for each in run.records() if each.kind == Kind.DECLARED}
     outputs = [p for p in seal.contents() if files.is_file(p)]
     if not files.exists(f"{run.folder}/{UNDECLARED}"):
         outputs = [path for path in outputs if files.is_within(path, declared)]
+    if run.log[Head.KEEPS]:  # It synced each file before it gave that a name.
+        inodes = {each.inode for each in run.records() if each.kind == Kind.SIZE}
+        outputs = [path for path in outputs if os.lstat(path).st_ino in inodes]
     if not (choice.keep or choice.fresh):
         outputs = [path for path in outputs if files.is_within(path, choice.kept_paths)]
     if outputs:
-        run.log[Head.KEEPS] = not choice.dry_run
+        run.log[Head.KEEPS] = run.log[Head.KEEPS] if choice.dry_run else _HAS_ASKED
         raise Refused(
             f"the last run's machine was lost, so {named(outputs)} may be incomplete. To have that"
             f" made again, leave out --{'fresh' if choice.fresh else 'keep'}. To go on from the"

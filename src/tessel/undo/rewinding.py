@@ -90,6 +90,7 @@ class Rewound:
         self._missing = _Missing()
         self.lost: dict[str, str] = {}  #: Before-images that are missing, by path.
         self.unused: list[str] = []  #: Those whose change never came about.
+        self._lost_inodes: dict[str, int] = {}
         self._root, self._kept, self._is_copy = Node("/"), set(kept), is_copy
         self._above_kept = {each for path in self._kept for each in files.upwards(path)}
         self._place = 0  # In the log.
@@ -154,7 +155,7 @@ class Rewound:
             node.home = None if node.now == record.other else node.home
             self._put(record.path, node)
         elif record.state == DONE:
-            self.lost[record.path] = record.other
+            self.lost[record.path], self._lost_inodes[record.path] = record.other, record.inode
 
     def _folder(self, record: Record) -> None:
         present = self._find(record.path)
@@ -198,6 +199,8 @@ class Rewound:
         node, source = self._find(record.path), record.other and self._find(record.other)
         if source:  # Otherwise it was that file's only name, so the run has made the file.
             self._missing.move(record.path, record.other)
+            if self._lost_inodes.pop(record.path, None) == record.inode:
+                del self.lost[record.path]  # The old name has that file.
         else:
             self._missing.take(record.path)
         if node and source and node.history:

@@ -8,11 +8,12 @@ import enum
 import functools
 import inspect
 import itertools
-import sys
 import types
 import typing
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Annotated, Any, NamedTuple, TypeAlias, TypeVar
+
+from tessel.values import signatures
 
 
 class Mode(enum.Enum):
@@ -156,7 +157,7 @@ class Parameters:
 
     def __init__(self, function: Callable[..., Any], *, as_declared: bool = False) -> None:
         self._function, self.as_declared = function, as_declared
-        self.signature, scope = _signature(function), scope_of(function)
+        self.signature, scope = signatures.signature(function), scope_of(function)
         inner = {name: each.annotation for name, each in self.signature.parameters.items()}
         outer = _wrappers_annotations(function)
         self._annotations = {name: outer.get(name, each) for name, each in inner.items()}
@@ -256,17 +257,6 @@ def _wrappers_annotations(function: Any) -> dict[str, Any]:
         with contextlib.suppress(NameError):
             return function.__annotations__
     return {}
-
-
-def _signature(function: Callable[..., Any]) -> inspect.Signature:
-    try:
-        if sys.version_info >= (3, 14):
-            from annotationlib import Format
-
-            return inspect.signature(function, annotation_format=Format.FORWARDREF)
-        return inspect.signature(function)
-    except ValueError:  # Many compiled functions have none.
-        return inspect.signature(lambda *args, **kwargs: None)
 
 
 def _declarations(leaves: list[Declaration]) -> list[Declaration]:

@@ -12,6 +12,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from tessel.system.memory_files import memory_file
+from tessel.trees import tree
 from tessel.values import threads
 
 #: The script's, since the step that runs the nodes has none.
@@ -86,7 +87,9 @@ def for_task(environment: Mapping[str, str], cores: int) -> dict[str, str]:
     global grant
     defaults = threads.defaults(environment, cores)
     grant = Grant(cores, sorted(defaults))
-    return _narrowed(environment, cores) | defaults | own_devices
+    # Open MPI's usual folder comes and goes with all others' runs.
+    sessions = dict.fromkeys(SESSION_FOLDERS, tree.worker_folder) if tree.worker_folder else {}
+    return sessions | _narrowed(environment, cores) | defaults | own_devices
 
 
 def _narrowed(environment: Mapping[str, str], cores: int) -> dict[str, str]:

@@ -2,6 +2,9 @@
 
 from collections.abc import Callable, Iterable
 
+#: Only `script.fallback` knows whether done calls would run again, and says so first.
+AGAIN = "the same command again (with --undo, if a line above asks for that)"
+
 
 class CannotTravel(TypeError):
     """A value cannot be sent to another process."""

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from tessel.values.by_class import ByClass
 
-EVENT = "forms"
+EVENT, INPUTS_EVENT = "forms", "forms of inputs"
 FIRST, _SORTED, LAST = range(3)
 
 
@@ -98,3 +98,9 @@ def unsettled(objects: Sequence[Any], first: int) -> list[int]:
     if not any(map(family_of.__getitem__, set(map(type, objects)))):
         return []
     return [at for at in range(first, len(objects)) if of(objects[at]) != LAST]
+
+
+def strictly_unsettled(objects: Sequence[Any]) -> dict[int, int]:
+    """Return the forms, by position, of those whose change no call may miss."""
+    found = (at for at in unsettled(objects, 0) if family(type(objects[at])).is_strict)
+    return {at: of(objects[at]) for at in found}

@@ -14,7 +14,7 @@ import io
 import os
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -35,15 +35,25 @@ def loaded_modules() -> list[ModuleType]:
     return [m for m in found if is_user_module(m) and _is_file(m)]
 
 
-def import_own(name: str, level: int, wanted: Any, package: str | None) -> list[ModuleType]:
-    """Import a module if it is the user's, and return it with the packages that it is in."""
+def import_own(
+    name: str, level: int, wanted: Any, package: str | None, watch: Callable[[str], Any]
+) -> list[ModuleType]:
+    """Import a module if it is the user's, and return it with the packages that it is in.
+
+    `watch` gives a context for an import that may run code.
+    """
     try:
         name = importlib.util.resolve_name("." * level + name, package)
         if not _is_own(name.partition(".")[0]):
             return []
-        builtins.__import__(name, fromlist=wanted)
     except Exception:
         return []  # The task will meet an error too, if it gets as far as the import.
+    has = getattr(sys.modules.get(name), "__dict__", {})
+    with contextlib.nullcontext() if {"__name__", *wanted} <= has.keys() else watch(name):
+        try:
+            builtins.__import__(name, fromlist=wanted)
+        except Exception:
+            return []
     parts = name.split(".")
     return [sys.modules[".".join(parts[:count])] for count in range(1, len(parts) + 1)]
 

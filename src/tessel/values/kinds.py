@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 from tessel.values import origin
 from tessel.values.codec import dumps
+from tessel.values.signatures import signature
 
 _FORMAT = 1
 
@@ -27,6 +28,7 @@ class Code(NamedTuple):
     state: bytes  #: Of the process, unless the call brings its own.
     variables: dict[str, str] | None = None  #: To set before any import. `dump` fills it in.
     tasks: tuple[str, ...] = ()  #: Keys of the bodies of tasks, if it may ask for their `options`.
+    unnamed: dict[str, Any] | None = None  #: See `values.unnamed`.
 
     def dump(self) -> bytes:
         return dumps((_FORMAT, *self._replace(variables=origin.added_variables())))
@@ -55,4 +57,4 @@ def parameter_name(function: Any, position: int) -> str:
 
 @functools.lru_cache(256)
 def _parameters(function: Any) -> list[inspect.Parameter]:
-    return list(inspect.signature(function).parameters.values())
+    return list(signature(function).parameters.values())

@@ -14,6 +14,7 @@ from tessel.values import (
     sources,
 )
 from tessel.values.marks import Ref
+from tessel.values.modules import is_installed_class
 from tessel.values.nodes import ATOMS
 from tessel.values.parts import parts
 from tessel.values.residue import Made
@@ -43,6 +44,11 @@ def digest(value: Any) -> int | None:
     with contextlib.suppress(Exception):  # A cache may well keep an open file.
         return codec.fingerprint(value, _refuse_pending)
     return None
+
+
+def is_data(item: Any) -> bool:
+    """Any other object of a library's may hold addresses, or more than a copy would."""
+    return not is_installed_class(type(item)) or hasattr(type(item), "__array__")
 
 
 def digest_of_numbers(value: Any) -> int:

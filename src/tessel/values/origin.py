@@ -1,6 +1,7 @@
 """The process as it was before the script's first line. Light, so that it can be imported then."""
 
 import os
+import signal
 import sys
 import time
 
@@ -20,6 +21,7 @@ def _open_files() -> set[str]:
 open_files = _open_files()  #: But for the standard streams.
 environment = dict(os.environ)
 directory = os.getcwd()
+ignored_signals = [int(each) for each in signal.Signals if signal.getsignal(each) is signal.SIG_IGN]
 started_ns = time.time_ns() - 10**7  #: No later file is older, though files' times lag by a tick.
 #: Whether results are kept for later runs, whose logs and files must be as if the tasks had run.
 is_reusable = False

@@ -58,6 +58,8 @@ class Stranded:
         raise unsent(object.__getattribute__(self, "message"))
 
 
-_USES = "setattr call bool len iter next contains getitem setitem enter exit repr eq"
-for _operation in _USES.split():
+_USES = """setattr call bool len iter next contains getitem setitem enter exit repr eq lt le gt ge
+    neg pos abs invert int float index format round fspath complex reversed bytes"""
+_OPERATORS = "add sub mul truediv floordiv mod divmod pow matmul and or xor".split()  # noqa: SIM905
+for _operation in *_USES.split(), *_OPERATORS, *(f"r{each}" for each in _OPERATORS):
     setattr(Stranded, f"__{_operation}__", Stranded.__getattribute__)

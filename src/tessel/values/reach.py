@@ -26,6 +26,7 @@ import re
 import sys
 import types
 from collections.abc import Collection, Iterable
+from contextlib import nullcontext
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
@@ -40,9 +41,11 @@ from tessel.values import (
     imports,
     literals,
     originals,
+    overriding,
     places,
     singletons,
     tuples,
+    unnamed,
 )
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT, ANNOTATIONS
@@ -85,6 +88,7 @@ _ANY_ANNOTATION = {"signature", "get_type_hints", "get_annotations", ANNOTATIONS
 _ANY_MODULE = {"import_module", "__import__"}
 #: Code that may build objects of any class from a file.
 _ANY_CLASS = {"pickle", "cloudpickle", "dill", "joblib", "shelve", "read_pickle", "allow_pickle"}
+_ANY_CLASS |= {"weights_only"}
 
 _first_values: dict[PlaceKey, Any] = {}
 _compiled_with: dict[PlaceKey, str] = {}
@@ -111,6 +115,8 @@ class Reach:
         self._queue: collections.deque[str] = collections.deque()
         self._modules: dict[str, bool] = {}  # Those in use as objects. True: any attribute may be.
         self._passed: set[str] = set()
+        self._handed: set[str] = set()
+        self._aliases = collections.defaultdict[str, set[str]](set)  # Of modules, by key.
         self._imported: set[str] = set()  # The user's modules that functions import.
         self._meaning: list[Any] = []
         self._digesting = True
@@ -137,6 +143,8 @@ class Reach:
         #: The catalog's epoch, if all that was portable then is reached.
         self.epoch = catalog.epoch if portable else None
         self.holds = self._make_guard()
+        for key in filter(self._is_handed_on, self._modules):
+            self._strand_the_rest(catalog.objects[key])
 
     def _unreached(self, *, supplied: bool) -> list[str]:
         return [k for k, by in catalog.portable.items() if by >= supplied and k not in self.recipes]
@@ -191,6 +199,7 @@ class Reach:
         held += [each for each in own if each not in known]
         self.words |= summary.words
         self._passed |= summary.passed
+        self._handed |= summary.handed
         self.compared |= summary.compared
         self.sources[body.code.co_filename] = linecache.getlines(body.code.co_filename)
         names = summary.globals
@@ -209,7 +218,8 @@ class Reach:
 
     def _visit_imports(self, summary: Summary, package: str | None) -> None:
         for name, level, wanted in summary.imports:
-            for module in imports.import_own(name, level, wanted, package):
+            watch = nullcontext if name in summary.sure_imports else overriding.refused
+            for module in imports.import_own(name, level, wanted, package, watch):
                 if is_user_module(module):
                     self._meet(catalog.add(module, module.__name__))
                     self._imported.add(module.__name__)
@@ -267,14 +277,30 @@ class Reach:
                     self._visit_unresolved(owner)
         for key, whole in list(self._modules.items()):
             namespace = self._namespace_of(catalog.objects[key])
+            is_handed_on = self._is_handed_on(key)
             for name in _public_names(namespace.names):
                 if (
                     whole
+                    or (is_handed_on and _is_constant(namespace.names[name]))
                     or name in self.words
                     or name == "__getattr__"
                     or _ANY_ATTRIBUTE & self.words
                 ):
                     self._visit_place(namespace, name)
+
+    def _is_handed_on(self, key: str) -> bool:
+        """A library that gets a module may read any of it."""
+        package, _, name = catalog.objects[key].__name__.rpartition(".")
+        names = {f"import {name}", *[f".{name}"] * bool(package), *self._aliases[key]}
+        return not self._handed.isdisjoint(names)
+
+    def _strand_the_rest(self, module: ModuleType) -> None:
+        """Its lists may hold results, for which each call would wait. Only a use is `Unfit`."""
+        key = catalog.keys[id(catalog.module_namespace(module))]
+        for name in _public_names(vars(module)):
+            if (key, name) not in self.static and (key, name) not in self.dynamic:
+                message = unnamed.complaint(f"`{module.__name__}.{name}`")
+                self.static[key, name] = _encode(Apply(places.Stranded, message))[0]
 
     def _visit_unresolved(self, owner: Any) -> None:
         name = definitions.ANNOTATE if type(owner) is FunctionType else "__annotate_func__"
@@ -336,6 +362,9 @@ class Reach:
             self.libraries.add(value.__name__)
         for key in found:
             self._meet(key)
+            if isinstance(value, ModuleType):
+                is_global = type(catalog.objects[place[0]]) is Namespace
+                self._aliases[key].add(place[1] if is_global else f".{place[1]}")
             if type(value) is tuple:
                 catalog.make_portable(key)
 
@@ -489,6 +518,12 @@ def _names_in_queries(file: str) -> list[str]:
     text = "".join(line for each in (file, script) for line in linecache.getlines(each))
     quoted = " ".join(re.findall(r"[\"'].*", text))
     return sorted(set(re.findall(r"(?<!\w)@([A-Za-z_]\w*)", quoted)))
+
+
+def _is_constant(value: Any) -> bool:
+    if (cls := type(value)) is tuple or cls is frozenset:
+        return all(map(_is_constant, value))
+    return cls in ATOMS or issubclass(cls, CONSTANT_TYPES)
 
 
 def _is_annotated(function: FunctionType) -> bool:

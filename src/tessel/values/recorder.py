@@ -80,6 +80,7 @@ class Recording:
     def __init__(self, shadow: object = None) -> None:
         self.offered: dict[int, Any] = {}  #: Objects that the accumulator may keep, by slot.
         self.taken_over_by = ""  #: The class of an operand that may make `+=` give a new object.
+        self.cls: type | None = None  #: The accumulator's, if the task runs its methods.
         self._error_state: Any = None
         self._errors = USUAL_ERRORS
         self._steps: list[Step] = []
@@ -230,7 +231,10 @@ class Handle:
             return Handle
         if name.startswith("__") and name.endswith("__"):
             raise _look(f"asks for its {name}")
-        return _fields(self)[0].select("getattr", self, name)
+        recording, number = _fields(self)
+        if recording.cls and not number and type(getattr(recording.cls, name, 0)) is FunctionType:
+            return MethodType(getattr(recording.cls, name), self)
+        return recording.select("getattr", self, name)
 
     def __setattr__(self, name: str, value: Any) -> None:
         _fields(self)[0].log("setattr", self, name, value)
@@ -259,7 +263,10 @@ class Handle:
         return _fields(target)[0].log("call", ufunc, *inputs, out=target, **kwargs)
 
 
-def start(form: str = "") -> Handle:
+def start(form: str | type = "") -> Handle:
+    if isinstance(form, type):
+        (recording := Recording()).cls = form
+        return Handle(recording, 0)
     if form == repr(WATCHED):
         (recording := Recording())._steps.append((WATCHED, [], {}))
         return Handle(recording, 0)

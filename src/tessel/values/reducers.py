@@ -223,9 +223,11 @@ def _reducer(cls: type) -> Callable[[Any], Any]:
 
 
 def _reduce_type_variable(value: Any) -> Any:
-    """Leave out the random id that cloudpickle gives one of the script's."""
-    maker, arguments = cloudpickle.Pickler.dispatch_table[TypeVar](value)
-    return maker, arguments if maker is getattr else (*arguments[:-1], None)
+    """For one of the user's, cloudpickle would name its module, or add a random id."""
+    if find_import(value, value.__name__):
+        return cloudpickle.Pickler.dispatch_table[TypeVar](value)
+    inner: Any = cloudpickle.cloudpickle
+    return inner._make_typevar, (*inner._decompose_typevar(value)[:-1], None)
 
 
 def _reduce_alias(alias: Any) -> Any:

@@ -5,8 +5,10 @@ table is of no use where the items hash otherwise: objects that hash by address,
 another hash seed. Those are *laid out* in a new table that has the same order.
 """
 
+import itertools
 import marshal
 import os
+import re
 import sys
 from collections.abc import Iterator
 from numbers import Number
@@ -19,7 +21,9 @@ from tessel.values._sets import arrange, finger_of, slots_of
 has_fixed_seed = not sys.flags.hash_randomization or os.environ.get("PYTHONHASHSEED", "").isdigit()
 _FREE, _EMPTIED = -1, -2
 _RUN, _PERTURB_SHIFT = 10, 5  # How Python searches a table: it tries a run of slots, and jumps.
-_MOST_LAID_OUT = 128  # Such a table grows as the square of its items.
+_SMALL = 128  # A larger set is slow to search once it is laid out.
+_MOST_BRIDGES = 4  # As for a NaN among strings. Each takes about half of the free slots.
+_TRIES_A_SIZE = 4  # Of a table, before it is doubled.
 _SPARSE_BYTES = 512  # For each item. Only a set that is laid out, or has been emptied, takes more.
 
 
@@ -33,10 +37,9 @@ def table_of(value: Any, items: list[Any], *, only_of_numbers: bool) -> tuple[An
         return ()
     positions = {id(item): at for at, item in enumerate(items)}
     if not are_numbers:
-        is_small = len(items) <= _MOST_LAID_OUT
         is_sparse = sys.getsizeof(value) > _SPARSE_BYTES * len(items)
-        if (is_small and is_sparse) or any(map(_hashes_by_address, items)):
-            return ([positions[id(item)] for item in value],) if is_small else ()
+        if (len(items) <= _SMALL and is_sparse) or any(map(_hashes_by_address, items)):
+            return ([positions[id(item)] for item in value],)
     slots, finger = slots_of(value), finger_of(value)
     if are_numbers and not finger and [*map(id, slots)] == [*map(id, slots_of(set(items)))]:
         return ()
@@ -45,8 +48,8 @@ def table_of(value: Any, items: list[Any], *, only_of_numbers: bool) -> tuple[An
     return table, *filter(None, [finger])
 
 
-def loses_order(items: list[Any]) -> bool:
-    return len(items) > _MOST_LAID_OUT and any(map(_hashes_by_address, items))
+def is_slow_as_a_copy(items: list[Any]) -> bool:
+    return len(items) > _SMALL and any(map(_hashes_by_address, items))
 
 
 def restore(value: Any, items: list[Any], table: list[int] | None = None, finger: int = 0) -> Any:
@@ -55,10 +58,16 @@ def restore(value: Any, items: list[Any], table: list[int] | None = None, finger
         return arranged_as(value, set(items)) if all(map(_hashes_alike, items)) else value
     if _FREE in table:
         held = [*map(_slot, items), ..., None]
-        arrange(tried := set[Any](), tuple(held[at] for at in table), finger)
-        if all(map(tried.__contains__, items)):
-            return arranged_as(value, tried)
-    if 0 < len(set(items)) == len(items) <= _MOST_LAID_OUT:
+        slots = [held[at] for at in table]
+        arrange(tried := set[Any](), tuple(slots), finger)
+        lost = [place for place, at in enumerate(table) if at >= 0 and items[at] not in tried]
+        if len(lost) <= _MOST_BRIDGES:
+            for place in lost:
+                _bridge(slots, hash(items[table[place]]), place)
+            if any(each is None for each in slots):
+                arrange(value, tuple(slots), finger)
+                return value
+    if 0 < len(set(items)) == len(items) and (has_fixed_seed or len(items) <= _SMALL):
         arrange(value, _lay_out([items[at] for at in table if at >= 0]))
     return value
 
@@ -69,23 +78,53 @@ def arranged_as(value: Any, equal: Any) -> Any:
     return value
 
 
-def _lay_out(ordered: list[Any], size: int = 0) -> tuple[Any, ...]:
-    """Give each item a stretch of the table. The slots that its search passes count as emptied."""
-    size = size or 8 << (len(ordered) ** 2).bit_length()
-    slots: list[Any] = [None] * size
-    places, passed = [], [...] * _RUN
-    for turn, item in enumerate(ordered):
-        at = (perturb := hash(item) % 2**sys.hash_info.width) % size
-        while at * len(ordered) // size != turn:
-            run = _RUN if at + _RUN <= size else 1
-            slots[at : at + run] = passed[:run]
-            perturb >>= _PERTURB_SHIFT
-            at = (5 * at + 1 + perturb) % size
-        places.append(at)
-    for at, item in zip(places, ordered, strict=True):
-        slots[at] = _slot(item)
-    has_room = 2 * sum(each is None for each in slots) > size
-    return tuple(slots) if has_room else _lay_out(ordered, 2 * size)
+def _bridge(slots: list[Any], perturb: int, place: int) -> None:
+    """Let the search for a hash reach any place. The free slots that it passes count as emptied."""
+    at = (perturb := perturb % 2**sys.hash_info.width) % (size := len(slots))
+    while True:
+        for passed in range(at, at + (_RUN if at + _RUN <= size else 1)):
+            if passed == place:
+                return
+            slots[passed] = ... if slots[passed] is None else slots[passed]
+        at = (5 * at + 1 + (perturb := perturb >> _PERTURB_SHIFT)) % size
+
+
+def _lay_out(ordered: list[Any]) -> tuple[Any, ...]:
+    """All other slots but one count as emptied, so a search takes as long as one of a list."""
+    hashes = [hash(item) % 2**sys.hash_info.width for item in ordered]
+    size = 16 << len(ordered).bit_length()
+    while True:
+        turns, at = [0] * size, 0  # Once its hash is used up, each search follows this cycle.
+        for turn in range(size):
+            turns[at], at = turn, (5 * at + 1) % size
+        entries, is_tried = [], bytearray(size)
+        for perturb in hashes:
+            is_tried[at := perturb % size] = True
+            while perturb := perturb >> _PERTURB_SHIFT:
+                is_tried[at := (5 * at + 1 + perturb) % size] = True
+            entries.append(at)
+        gaps = itertools.islice(re.finditer(bytes(_RUN), is_tried), _TRIES_A_SIZE)
+        for free in 0, *(gap.end() - 1 for gap in gaps):  # Fewest runs reach the first slot.
+            if not is_tried[free] and (places := _places(entries, turns, free)):
+                held = dict(zip(places, map(_slot, ordered), strict=True)) | {free: None}
+                return tuple(map(held.get, range(size), itertools.repeat(...)))
+        size *= 2
+
+
+def _places(entries: list[int], turns: list[int], free: int) -> list[int]:
+    """Return rising slots that searches from these reach before the free one, or none."""
+    size, places = len(turns), [-1]
+    ends = range(max(free - _RUN + 1, 0), free + 1)
+    for at in entries:
+        length = min((turns[end] - turns[at]) % size for end in ends)
+        lowest = places[-1] + 1
+        for start in range(max(lowest - _RUN + 1, 0), size - _RUN):
+            if (turns[start] - turns[at]) % size < length:
+                places.append(max(start, lowest))
+                break
+        else:
+            return []
+    return places[1:]
 
 
 def _slot(item: Any) -> Any:

@@ -1,5 +1,6 @@
 """What a cached function's result may have been made from, as far as its code can say."""
 
+import collections
 import dis
 import functools
 import gc
@@ -15,6 +16,7 @@ from tessel.values.nodes import ATOMS
 
 _WRAPPED = "__wrapped__", "__func__", "func", "fget"  #: Where a wrapper keeps its function.
 _DESCRIPTORS = property, classmethod, functools.cached_property
+_CHANCE_MODULES, _CLOCKS = {"time", "uuid", "secrets"}, {"now", "utcnow", "today"}
 _NAMINGS = "LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"
 
 
@@ -23,8 +25,27 @@ def of(function: Any, owner: object = None, *others: object) -> Iterator[Any]:
 
     `owner` is its first argument, of which it may take only some fields.
     """
-    unvisited: list[Any] = [function, *others]
-    seen, words = dict[int, Any](), set[str]()
+    return _walk({}, function, owner, *others)
+
+
+def names_chance(function: Any) -> bool:
+    """Say whether it, or a helper of the user's, names a clock or a source of ids."""
+    seen: dict[int, Any] = {}
+    collections.deque(_walk(seen, function), 0)
+    for each in seen.values():
+        if type(each) is FunctionType and is_user_file(each.__code__.co_filename):
+            summary = summarize(hooks.original_code(each.__code__))
+            named = [*map(each.__globals__.get, summary.globals)]
+            modules = {name for name, *_ in summary.imports}
+            modules |= {e.__name__ for e in named if type(e) is ModuleType}
+            modules |= {e.__module__ for e in named if type(e) in (FunctionType, type(len))}
+            if modules & _CHANCE_MODULES or summary.words & _CLOCKS:
+                return True
+    return False
+
+
+def _walk(seen: dict[int, Any], function: Any, owner: Any = None, *others: Any) -> Iterator[Any]:
+    unvisited, words = [function, *others], set[str]()
     members: list[tuple[str, Any]] = []  # Of the classes met, until some code names them.
     if owner is not None:
         unvisited += type(owner), *fields(function, owner, set())

@@ -1,13 +1,15 @@
 """What a process has put in a cache, and from what, for `script.ambient.fills` to compare."""
 
+import functools
 import marshal
 import time
 from typing import Any, NamedTuple
 
 from xxhash import xxh3_64_intdigest as hash64
 
-from tessel.values import hooks, made, members
+from tessel.values import hooks, made, members, sources
 from tessel.values.nodes import ATOMS
+from tessel.values.parts import parts
 from tessel.values.residue import OBJECT, SERIAL
 
 #: In place of a key's hash, it stands for any entries at all.
@@ -63,7 +65,13 @@ class Tally:
 
     def numbers_in(self, result: Any) -> int:
         """Call it as an entry is made, before it is given what tasks have done to it."""
+        if self.names_chance and not (isinstance(result, tuple) or any(parts(result))):
+            return made.digest(result) or 0  # It is the stamp, and not a timing beside a value.
         return made.digest_of_numbers(result) if self._count < _MOST_ENTRIES else 0
+
+    @functools.cached_property
+    def names_chance(self) -> bool:
+        return sources.names_chance(self._function)
 
     def note_unseen(self, cache: str, name: str, given: list[Any]) -> None:
         self._entries(cache, name, given, False, must_look=True)[ANY] = None

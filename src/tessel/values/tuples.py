@@ -30,14 +30,14 @@ def keep(found: Iterable[tuple[Any, ...]]) -> None:
     for each in found:
         if id(each) not in kept:
             kept[id(each)], _new[id(each)] = each, None
-            _shapes.add((type(each), len(each)))
+            _shapes.add((type(each), tuple.__len__(each)))
             _credit += 2
 
 
 def swap(copy: Any, *, keeps: bool) -> Any:
     """With `keeps`, a tuple that has no original becomes one."""
     identity.decoded_shapes.add((identity.shape(copy),))
-    if own_dict(copy) or not (keeps or (type(copy), len(copy)) in _shapes):
+    if own_dict(copy) or not (keeps or (type(copy), tuple.__len__(copy)) in _shapes):
         return copy
     while _new:
         address, _ = _new.popitem()

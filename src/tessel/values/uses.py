@@ -102,7 +102,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     #: opened the disk's file there meanwhile, which was not the one that the program was handed.
     program: str = ""
     twins: list[bytes] = []  #: If this only says that the task linked a file: all its names.
-    keeps_time: bool = False  #: Whether one of the task's outputs has `time_ns`.
+    keeps_time: bool = False  #: Whether one of the task's declared outputs has `time_ns`.
     #: These two come with no name. Folders whose times the task may have read: each with that
     #: time, and whether it counts. Only reports that 0.4.0 stored have the second.
     folders: list[tuple[bytes, int, bool]] = []
@@ -115,6 +115,8 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     is_split: bool = False  #: See `intercept/copies.c`.
     guarded: list[bytes] = []  #: If this only says that it may be a lock: untracked files updated.
     builds: dict[bytes, str] = {}  #: If this only says which installed programs the task ran.
+    #: If this only says that old files went unseen: one, a digest of all, and the attempt's mark.
+    vanished: tuple[bytes, str, bytes] | None = None
 
     @property
     def is_listing(self) -> bool:

@@ -167,6 +167,8 @@ class Arguments(Decoder):
             if type(kept) is Loaded and not kept.snapshot.holds():
                 self._traced.append(kept.key)
                 self._compare_input(kept)
+            if type(kept) is Loaded and kept.unsettled:
+                self._tell_forms(kept)
         if self._unsettled:
             hooks.tell(forms.EVENT, {at: forms.of(self.objects[at]) for at in self._unsettled})
 
@@ -264,9 +266,11 @@ class Arguments(Decoder):
                 found.add(~at)
         return found
 
-    def written_values(self) -> list[Any]:
-        """Return each written argument, or None for an accumulator."""
-        return [None if type(group[0]) is Handle else group[0] for group in self.writes]
+    def by_key(self) -> dict[Any, Any]:
+        """Return the arguments but for accumulators, by position or keyword. Globals by place."""
+        named = zip(self._program.dynamic_keys, self.bound or (), strict=False)
+        pairs = *named, *enumerate(self.args), *self.kwargs.items()
+        return {key: each for key, each in pairs if type(each) is not Handle}
 
     def given_objects(self) -> list[Any]:
         return _inside(self._values())
@@ -377,6 +381,12 @@ class Arguments(Decoder):
         ):
             if change := change_between(old, new, foreign):
                 raise change.classify(changed_read(name, change.path, is_argument=is_argument))
+
+    def _tell_forms(self, kept: Loaded) -> None:
+        position = next(at for at, group in self._groups.items() if group is kept.group)
+        left = {at: forms.of(kept.numbered[at]) for at in kept.unsettled}
+        risen = {at: form for at, form in left.items() if form > kept.unsettled[at]}
+        hooks.tell(forms.INPUTS_EVENT, self._first + position, risen)
 
     def _compare_input(self, loaded: Loaded) -> None:
         untouched = codec.decode(self._versions.read(loaded.version))

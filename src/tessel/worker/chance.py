@@ -8,11 +8,10 @@ from typing import Any
 
 from tessel.ambient.generators import GENERATORS
 from tessel.ambient.installed import importing, packages
-from tessel.cpython.bytecode import summarize
-from tessel.values import caches, hooks
+from tessel.values import caches, codec, made
+from tessel.values.encoder import can_travel
 from tessel.values.parts import parts
 
-_CLOCKS = frozenset({"now", "utcnow", "today", "time", "time_ns", "perf_counter", "monotonic"})
 _MOST_BYTES = 2**16  # Larger arrays are compared, and the run is refused if they differ.
 
 
@@ -22,8 +21,8 @@ class Chance:
         self.has_moved_stream = False  #: A seeded one, whose later draws then differ.
         code = getattr(cache.cache.__wrapped__, "__code__", None)
         self.is_lone = bool(code and not any(inspect.getargs(code)))  #: Whether it has one entry.
-        words = summarize(hooks.original_code(code)).words if code and self.is_lone else ()
-        self._has_clock = not _CLOCKS.isdisjoint(words)
+        self._keeps_all = cache.cache.cache_info().maxsize is None
+        self._is_named = cache.tally.names_chance
 
     def __call__(self) -> Any:
         def draw(size: int) -> bytes:
@@ -43,12 +42,17 @@ class Chance:
 
     def may_be_in(self, result: Any) -> bool:
         """Libraries draw names for their own objects and open files, which each process keeps."""
+        is_stamp = self._is_named and self._keeps_all and type(result) is not int
         if self.is_lone:  # Its file may change, or go. A lone number may be the descriptor.
             has_read = self._has_opened and type(result) is not int
-            if not (self._has_clock or self._has_drawn or has_read):
+            if not (self._is_named or self._has_drawn or has_read):
                 return False
-        elif self._has_opened or not self._has_drawn:
+        elif self._has_opened or not (self._has_drawn or is_stamp):
             return False
         found, others = parts(result)
         size = sum(getattr(each, "nbytes", 0) + each.__sizeof__() for each in found)
-        return size <= _MOST_BYTES and not any(map(packages.of, others))
+        theirs = [*filter(packages.of, others)]
+        if size > _MOST_BYTES or not theirs:
+            return size <= _MOST_BYTES
+        is_data = all(map(made.is_data, theirs)) and not self._has_opened and can_travel(result)
+        return is_data and sum(map(len, codec.encode([result]))) <= _MOST_BYTES

@@ -6,7 +6,9 @@ has. The node's stands in if that is nearer to the script's, and the template re
 is not near enough.
 """
 
+import grp
 import os
+import shlex
 import socket
 import subprocess
 import sys
@@ -16,7 +18,7 @@ from pathlib import Path
 import msgspec
 
 from tessel.intercept.preload import LIBRARY, with_preload
-from tessel.launch.templates import command
+from tessel.launch.templates import can_change_group, command
 from tessel.protocol import template
 from tessel.protocol.environment import at_start
 from tessel.protocol.work import Setup
@@ -48,11 +50,22 @@ def _ask(python: bytes, environment: dict[bytes, bytes]) -> _Installation | str:
     return msgspec.json.decode(asked.stdout.split(_ANSWER_MARK)[-2], type=_Installation)
 
 
+def _start_again_in(group: int) -> None:
+    """Only `sg` can do that for us. It drops these variables, and a site may forbid it."""
+    kept = [f"{k}={v}" for k, v in os.environ.items() if k in ("TMPDIR", "LD_LIBRARY_PATH")]
+    with suppress(KeyError, OSError):
+        sg = ["sg", grp.getgrgid(group).gr_name, "-c"]
+        if subprocess.run([*sg, "id -g"], capture_output=True).stdout == b"%d\n" % group:
+            os.execvp("sg", [*sg, shlex.join(["exec", "env", *kept, *sys.orig_argv])])
+
+
 def main() -> None:
     node = socket.socket(fileno=int(sys.argv[1]))
     if not (folder := node.recv(template.MAX_PACKET_BYTES, socket.MSG_PEEK)):
         return
     setup = msgspec.msgpack.decode(Path(os.fsdecode(folder), "setup").read_bytes(), type=Setup)
+    if setup.group is not None and can_change_group(setup):
+        _start_again_in(setup.group)
     wanted, ours, start = scripts_software(setup), software(), os.open(".", os.O_PATH)
     with suppress(OSError):  # PYTHONPATH may be relative.
         os.chdir(setup.directory)

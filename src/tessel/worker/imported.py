@@ -12,6 +12,7 @@ from typing import Any
 from tessel.ambient import imported, variables
 from tessel.ambient.imported import Change
 from tessel.intercept import variables as touches
+from tessel.values.own_errors import watching
 from tessel.values.residue import Settings
 
 given: Settings = {}  #: To the running task.
@@ -27,7 +28,8 @@ class _Spec(ModuleSpec):
     @property
     def _initializing(self) -> Any:
         if not (answer := vars(self).get("_initializing", False)):
-            _import_again(self.name)
+            with watching:
+                _import_again(self.name)
         return answer
 
     @_initializing.setter

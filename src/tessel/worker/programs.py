@@ -21,6 +21,7 @@ from tessel.values.imports import Finder
 from tessel.values.kinds import load_code
 from tessel.values.modules import add_library_folders
 from tessel.values.snapshot import changed_read
+from tessel.worker import unbound
 from tessel.worker.late_writes import LATE_WRITES
 
 _SIGNS_OF_PROPERTIES = b"cached_property", b"__getstate__", b"__reduce"
@@ -35,7 +36,7 @@ class Program:
         self._code = code = load_code(kind.code)
         self.name, self.cores, self._digest = kind.name, kind.cores, kind.digest
         self.results, self.split, self.state = code.results, code.split, code.state
-        self.compared = code.compared
+        self.compared, self.unnamed = code.compared, code.unnamed or {}
         #: Its functions and constants, in which each name follows its length.
         self.encoded = b"".join([*code.recipes.values(), *filter(None, code.static.values())])
         self.ready = False
@@ -64,6 +65,7 @@ class Program:
         self.has_properties = any(map(self.encoded.__contains__, _SIGNS_OF_PROPERTIES))
         self.has_memory_limit = bool(kind.memory)
         self.dynamic: list[places.Place] = [(catalog.get(key), name) for key, name in code.dynamic]
+        self.dynamic_keys = code.dynamic
         self.caches = [o for o in self._owners.values() if type(o) is functools._lru_cache_wrapper]
         # Numba compiles a function with a signature at once, so all its globals must be there.
         self._late: list[tuple[str, str, bytes]] = []
@@ -98,6 +100,9 @@ class Program:
         """Fill the static places."""
         for names, name, value in self._globals:
             names[name] = value
+        for name, lacking in self.unnamed.items():
+            if module := sys.modules.get(name):
+                (unbound.hear_misses if lacking else unbound.stop_hearing)(vars(module))
         if not self._others_hold():
             self._write_static()
         self.ready = False

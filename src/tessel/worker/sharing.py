@@ -299,6 +299,8 @@ class Sharing:
         if "pandas" not in sys.modules or not any(uses := self._raw_uses.take()):
             return self._match(call, program, arguments, groups)
         self._may_wait = False
+        if uses[0]:
+            hooks.tell(raw_arrays.EVENT)
         matching = self._match(call, program, arguments, groups) or Matching([], [])
         matching.review = matching.review._replace(has_raw_write=uses[0], has_compared=uses[1])
         return matching

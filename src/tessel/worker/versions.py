@@ -12,7 +12,7 @@ from collections import Counter
 from typing import Any
 
 from tessel.protocol.work import LARGE_BYTES, Call
-from tessel.values import arrays, codec, defaults, literals, sheaves
+from tessel.values import arrays, codec, defaults, forms, literals, sheaves
 from tessel.values.errors import CannotTravel, refuse
 from tessel.values.marks import Apply
 from tessel.values.snapshot import Mapped, Snapshot
@@ -35,6 +35,7 @@ class Loaded:
         "objects",
         "snapshot",
         "tables",
+        "unsettled",
         "version",
     )
 
@@ -58,6 +59,7 @@ class Loaded:
             self.group, self.numbered = decoder.group, decoder.objects
             self.objects = decoder.objects + decoder.wrappers + arrays.bases(decoder.objects)
         self.tables = defaults.among(self.numbered)
+        self.unsettled = forms.strictly_unsettled(self.numbered)
         self.snapshot = Snapshot(self.group, {}, self.mapped)
 
 

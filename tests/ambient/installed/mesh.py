@@ -38,3 +38,14 @@ def area(cell):
 
 def total_area():
     return sum(_areas.values())
+
+
+def add_up(cell):
+    if cell not in _areas:
+        _areas[cell] = cell * 1.5
+    return sum(_areas.values())
+
+
+class Survey:
+    def __init__(self):
+        self.total = total_area()

@@ -1,5 +1,6 @@
 #: Correct scripts that are refused
-#: A cached loader of a file whose content changes between calls.
+#: A cached loader of a file whose content changes between calls, if the run cannot [start again](api.md#calls-that-cannot-run-apart).
+#: Clear the cache after the change.
 #: Shows: an earlier task filled the cache of load
 """A cached loader reads a ReadFile whose name is reused.
 

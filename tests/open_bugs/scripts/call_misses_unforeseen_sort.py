@@ -1,6 +1,8 @@
 #: Wrong answers
 #: If only later calls of a task sort a matrix, load a variable or fix a fill value, those already made start without that.
-#: Do it in the script first.
+#: So does a later call that writes that future or gets the matrix inside it,
+#: and any use of a future's variable or fill value, or of its matrix if the
+#: script has not imported SciPy. Do it where you make the object.
 #: Shows: another stdout: exit status 0
 """The third call should find the matrix sorted. It passes with `A.sort_indices()` before the calls."""
 

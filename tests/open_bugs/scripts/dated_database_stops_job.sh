@@ -1,6 +1,7 @@
 #: Hangs, crashes, stopped jobs and slowness
 #: The job stops once if tasks that are not repeatable refill one SQLite `WriteFile`, or read an empty log of
 #: their Fortran model under one name. Remove the file first.
+#: Varies: the older version must be freed before a later call is found to need it, and a script cannot see that happen.
 #: Shows: FAULT: 2 run.*'0 1 2 3 4 5'
 # Each call drops and refills the table of one SQLite WriteFile, with the time. The job stops once.
 # With a second argument, the time is left out.

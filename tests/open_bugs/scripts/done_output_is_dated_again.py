@@ -22,7 +22,7 @@ def write(path: WriteFile, flag, script):
 
 
 def date(path: ReadFile):
-    return subprocess.check_output(["stat", "-c", "%y", path])
+    return subprocess.check_output(["date", "+%s.%N", "-r", path])
 
 
 flag = untracked(os.path.abspath("flag"))

@@ -1,8 +1,8 @@
 #: Wrong answers
 #: A task's programs, compiled code and installed libraries see a made-up, recent time on another task's output that has not been synced,
 #: while a call before its writer is still to finish. The
-#: script and other calls see other ones. One call's times are in program order, except for undeclared files as its programs and compiled code
-#: see them. Sync the file first, or have the task call `os.path.getmtime` on it.
+#: script and other calls see other ones. One call's times are in program order, except for undeclared files, if separate
+#: processes ask for the times, or one that also opens the files. Sync the file first, or have the task call `os.path.getmtime` on it.
 #: `--check` finds it.
 #: Shows: another stdout: exit status 0
 """A task's program and the script ask for the time of one output."""
@@ -21,7 +21,7 @@ def write(path: WriteFile, seconds):
 
 
 def date(path: ReadFile):
-    return subprocess.check_output(["stat", "-c", "%y", path])
+    return subprocess.check_output(["date", "+%s.%N", "-r", path])
 
 
 seen = []

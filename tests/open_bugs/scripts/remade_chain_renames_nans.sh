@@ -1,6 +1,7 @@
 #: Hangs, crashes, stopped jobs and slowness
 #: Both copies of a result are lost, and it holds NaN objects that a chain of short tasks made in a large list or dict:
 #: the job stops, and needs `--fresh`. Use `np.nan`, or an array.
+#: Varies: the chain must be cut into other units when it is made again, and timing decides that.
 #: Shows: FAULT: the resume exits with 1
 . "$(dirname "$0")/lib.bash"
 cat > job.py <<P

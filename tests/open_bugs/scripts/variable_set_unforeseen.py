@@ -1,5 +1,5 @@
 #: Correct scripts that are refused
-#: A task sets an environment variable in a way that its code does not show, and something reads it before a sync.
+#: A task sets an environment variable in a way that its code does not show, as by a library's own import, and something reads it before a sync.
 #: The job stops once, and the same command then runs that task in the script.
 #: Shows: has missed \$CASE
 """A task sets a variable through a library's function, and the script reads it."""

@@ -1,5 +1,5 @@
 #: Wrong answers
-#: In a task, an array's `base` may differ from the script's, and a large one cannot be resized. Use `np.shares_memory` and `np.resize`.
+#: In a task, an array's `base` may differ from the script's, and a large one cannot be resized. Test `base` in the script, and use `np.resize`.
 #: Shows: another stdout: exit status 0
 """In a task, `.base` and `flags.owndata` tell how an array travelled. A small view owns its data, and a large array does not.
 

@@ -1,9 +1,11 @@
 """What can be done to any member and its disk, and the faults that are not of one role."""
 
 import contextlib
+import os
 import shutil
 import signal
 import time
+from pathlib import Path
 
 from tests.promises.faults.scripts import stop_script
 from tests.promises.faults.turn import fault
@@ -38,7 +40,8 @@ def restore(turn, member):
 
 
 def corrupt(turn, member):
-    for path in sorted(member.disk.rglob("*")):
+    """A killed node's children may still be removing their folders."""
+    for path in sorted(Path(at, name) for at, _, names in os.walk(member.disk) for name in names):
         with contextlib.suppress(FileNotFoundError):
             size = path.stat().st_size if path.is_file() else 0
             if size and turn.random.random() < 0.7:

@@ -1,15 +1,31 @@
 """Stories in which a drawn program fails or is stopped, and is run until it ends."""
 
+import contextlib
 import signal
+from types import SimpleNamespace
 
-from tests.promises.faults.desks import any_desk
+import psutil
+
+from tests.promises.faults.desks import any_desk, shared_desk
+from tests.promises.faults.members import bounce
 from tests.promises.faults.turn import fault
 from tests.promises.studies import Study
+from tests.promises.testbed import await_recovery, send
+from tests.support.cases import STARTS_AGAIN, as_advised
+from tests.support.scripts import write_files
 
 CALLS = 150
 MOVES = """objects chain accumulate look pending_values pending_paths run_directory rows folders
     undeclared own_writes with_options""".split()  # noqa: SIM905
 EMBEDDED_MOVES = ["gpus", "teams"]  # The testbed has no GPU, and no node is ever idle.
+MESH = """
+_grid = None
+def grid(step):
+    global _grid
+    if _grid is None:
+        _grid = [step * i for i in range(4)]
+    return sum(_grid)
+"""
 
 
 def _draw(turn, nonces):
@@ -51,3 +67,55 @@ def stop_study(turn):
             study.desk.edit("import contextlib\n", "# A remark.\nimport contextlib\n")
     study.start(*options)
     study.end()
+
+
+@fault(2, "testbed")
+def harm_telling_trial(turn):
+    """The trial has to find that calls depend on what others left in a library."""
+    study, run = _harm_trial(turn, "depends")
+    if run["status"]:  # A node that was lost cannot vouch that the run may start again.
+        run["harm"] = "the verdict"
+        study.desk.env |= as_advised(SimpleNamespace(**run))
+        study.start()
+        study.end()
+
+
+@fault(2, "testbed")
+def harm_idle_trial(turn):
+    """The calls depend on nothing, and so must stay on the nodes."""
+    _, run = _harm_trial(turn, "independent")
+    assert STARTS_AGAIN not in run["stderr"], run["stderr"]
+
+
+def _harm_trial(turn, kind):
+    """Kill the worker of a trial, or kill or pause its node. Return the study and that run."""
+    nodes, name, found = turn.testbed.nodes, f"trial {turn.random.randrange(10**9)}", []
+    turn.claim("disks", *nodes)
+    desk = shared_desk(turn, "tried.py", [name, kind])
+    write_files(desk.root, {"site-packages/mesh.py": MESH})
+    study = turn.enter_context(Study(desk, turn.load.history, turn.name, "fixed"))
+    study.fail_from(0)
+    study.start()
+
+    def is_tried():
+        for node in nodes:
+            for process in node.family():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    found.extend([(node, process)] * (process.name() == name))
+        return found or not study.running
+
+    await_recovery(is_tried, f"a trial of {study.record['name']}")
+    for node, worker in found[:1]:
+        match turn.pick(["kill worker", "kill node", "pause node"]):
+            case "kill worker":
+                turn.strike(worker.pid)
+                send([worker], signal.SIGKILL)
+            case "kill node":
+                bounce(turn, [node])
+            case "pause node":
+                turn.strike(node.name)
+                turn.pause(node.family())
+    (desk.root / "harmed").touch()
+    run = study.end()
+    assert found, f"no trial was seen: {run['stderr']}"
+    return study, run

@@ -226,7 +226,8 @@ def words_in(place):
     """Return the words in a file or under a folder, each with its relative path."""
     found = {}
     inside = (Path(folder, name) for folder, _, names in os.walk(place) for name in names)
-    for path in sorted([place, *inside], reverse=True):
+    # A draft of Tessel's is a word's path only if it has no other.
+    for path in sorted([place, *inside], key=lambda p: ("/.tessel-" in str(p), p), reverse=True):
         with suppress(OSError):
             text = path.read_bytes() if path.is_file() else b""
             found |= dict.fromkeys(WORD.findall(text), os.path.relpath(path, place))

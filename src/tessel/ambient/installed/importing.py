@@ -25,6 +25,10 @@ def is_under_way() -> bool:
     return any(map(_is_library, _names.get(threading.get_ident(), ())))
 
 
+def is_any_under_way() -> bool:
+    return bool(_names.get(threading.get_ident()))
+
+
 def _before(args: tuple[Any, ...], _: object) -> Callable[..., None] | None:
     if args[0] in sys.modules or is_under_way():
         return None

@@ -19,19 +19,20 @@ import re
 import sys
 import tokenize
 import types
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any, NamedTuple
 
 from tessel.ambient.installed import packages, places
 from tessel.ambient.installed.inventory import HARMLESS, STEPPED, Change, is_same
 from tessel.ambient.tables import ABSENT
 from tessel.values import hooks
-from tessel.values.modules import find_import
+from tessel.values.modules import find_import, is_user_class, is_user_file
 
 _PLAIN = str, bytes, int, float, complex, types.NoneType, enum.Enum, os.PathLike
 _DEFINITIONS = type, types.FunctionType, types.BuiltinFunctionType
 _ADDING, _STORING = {"append", "add", "extend", "insert"}, {"update", "setdefault", "set"}
 _CONSTRUCTORS = "__init__", "__new__", "__setstate__", "__post_init__"
+BY_NAME = frozenset({"getattr", "vars", "__dict__", "__getattribute__"})
 _ENDS = places.WHOLE, places.CELLS
 _MANGLED = re.compile(r"^_[A-Za-z]\w*?(?=__)")  # What Python puts before a class's `__name`.
 _found: dict[tuple[str, frozenset[str]], tuple[list["_Store"], bool]] = {}
@@ -54,7 +55,7 @@ Functions = dict[str, list[types.FunctionType]]  #: See `Inventory`.
 
 def is_setting(change: Change, functions: Functions) -> bool:
     old, new, name = change.old, change.new, str(change.path[-1])
-    if change.is_harmless:
+    if change.is_harmless or _is_late_import(old, new, name):
         return False
     if places.is_array(type(change.owner)):  # To send scratch space does no harm, but a stop does.
         return not hooks.in_worker or is_callers(change, functions)
@@ -119,6 +120,33 @@ def is_callers(change: Change, functions: Functions) -> bool:
 def is_chosen(change: Change, functions: Functions) -> bool:
     """Say whether what is no setting depends on an argument that is not its key."""
     return any(store.is_given or store.is_derived for store in _stores_of(change, functions))
+
+
+def is_registered(change: Change, functions: Functions) -> bool:
+    """Say whether what is no setting is the user's own code, or an entry that a caller chose."""
+    new = change.new
+    if change.is_harmless or not is_plain(new):
+        return False
+    held = new.values() if type(new) is dict else new if type(new) is list else [new]
+    files = (each.__code__.co_filename for each in held if type(each) is types.FunctionType)
+    if any(is_user_file(file) for file in files if not file.startswith("<")):
+        return True
+    is_entry = isinstance(change.owner, dict) and type(change.path[-1]) is str
+    is_users = is_user_class(new) if isinstance(new, type) else places.is_public(change.path)
+    if not (is_entry and is_users) or _is_librarys_code(new):
+        return False
+    # If no function of the library's stores there, it has handed its table out.
+    return is_chosen(change, functions) or not _stores_into(change, functions)[0]
+
+
+def _is_late_import(old: Any, new: Any, name: str) -> bool:
+    """Say whether a library's definition has replaced its own dotted name, or a proxy for it."""
+    if not issubclass(type(new), _DEFINITIONS):
+        return False
+    if type(old) is str:
+        module, _, name = old.rpartition(".")
+        return packages.names_of(sys.modules.get(module)).get(name) is new
+    return new.__name__ == name and packages.has_instances(type(old)) and _is_librarys_code(new)
 
 
 def _is_public_frame(change: Change) -> bool:
@@ -209,9 +237,12 @@ def named_part(path: places.Path) -> places.Path:
 
 
 def modules_near(path: places.Path) -> frozenset[str]:
-    owner = places.find(path[:-1])
-    classes = (owner if issubclass(type(owner), type) else type(owner)).__mro__
-    return frozenset({path[0], *(str(cls.__module__) for cls in classes)})
+    return frozenset({path[0], *(str(cls.__module__) for cls in classes_at(path[:-1]))})
+
+
+def classes_at(path: places.Path) -> tuple[type, ...]:
+    owner = places.find(path)
+    return inspect.getmro(owner if issubclass(type(owner), type) else type(owner))
 
 
 def only_makes(code: types.CodeType, name: str) -> bool:
@@ -221,13 +252,16 @@ def only_makes(code: types.CodeType, name: str) -> bool:
     uses = [use for use in uses if use.endswith("GLOBAL")] or uses
     loads = [use for use in uses if use.endswith(("GLOBAL", "ATTR", "DEREF")) and "LOAD" in use]
     if len(loads) + uses.count("LOAD_METHOD") <= sum(store.is_inside for store in stores):
-        return "globals" not in code.co_names
+        return "globals" not in code.co_names and bool(uses or stores)
     if not stores:
         return False
     if not any(store.is_given or store.is_derived for store in stores):
         is_lazy = stores[0].is_tested and not any(store.adds for store in stores)
         if is_lazy or (code.co_name.startswith("_") and all(store.is_fixed for store in stores)):
             return True
+    if any(store.is_certain and store.is_inside and store.is_given for store in stores):
+        gives = any(isinstance(node, ast.Return) and node.value for node in nodes_of(code))
+        stores = [store for store in stores if gives or store.is_certain]  # It only registers.
     comes_first = "STORE" in uses[0] or all(each.is_inside and not each.adds for each in stores)
     return comes_first and not is_returned and any(store.is_certain for store in stores)
 
@@ -254,16 +288,55 @@ def _stores_into(change: Change, functions: Functions) -> tuple[list[_Store], bo
     return _found[name, near]
 
 
-@functools.cache
-def _read(code: types.CodeType, name: str) -> tuple[list[_Store], bool]:
+def nodes_of(code: types.CodeType) -> list[ast.AST]:
     try:
         # `getsource` would look at every module's file, and the task would seem to read the script.
         lines = linecache.getlines(code.co_filename)[code.co_firstlineno - 1 :]
         text = "".join(inspect.getblock(lines)) or "pass"
-        nodes = [*ast.walk(ast.parse(f"if 1:\n{text}" if text[0].isspace() else text))]
+        return [*ast.walk(ast.parse(f"if 1:\n{text}" if text[0].isspace() else text))]
     except (SyntaxError, tokenize.TokenError):
-        return [], False
-    arguments = inspect.getargs(code)
+        return []
+
+
+def asked_for(name: str, nodes: list[ast.AST], helpers: Collection[str] = ()) -> set[str]:
+    """Return the words for objects that some code may ask for an attribute, given as text."""
+    parts, others = list[ast.AST](), set[ast.AST]()
+    for node in nodes:
+        match node:
+            case (
+                ast.Compare(ast.Constant(key), _, [table])
+                | ast.Subscript(table, ast.Constant(key))
+                | ast.Call(ast.Attribute(table), [ast.Constant(key), *_])
+                | ast.Attribute(table, "update" as key)
+            ) if key != name:
+                others.add(table)
+            case ast.Call(ast.Name("getattr"), [_, ast.Constant(key), *_]) if key != name:
+                pass
+            case ast.Call(ast.Name(way), [owner, *_]) | ast.Attribute(owner, way) if way in BY_NAME:
+                parts += () if node in others else ast.walk(owner)
+            case ast.Call(ast.Name(way), given) if way in helpers:
+                parts += given
+    return {getattr(part, "id", "") or getattr(part, "attr", "") for part in parts} - {""}
+
+
+@functools.cache
+def takes_whole(code: types.CodeType, name: str) -> bool:
+    """Say whether a function does more with a table than look up, store and drop single keys."""
+    nodes, keyed = nodes_of(code), set[ast.AST]()
+    for node in nodes:
+        match node:
+            case ast.Subscript(table) | ast.Compare(_, [ast.In() | ast.NotIn()], [table]):
+                keyed.add(table)
+            case ast.Attribute(table, "get" | "setdefault" | "pop" | "clear") | ast.Assign([table]):
+                keyed.add(table)
+            case ast.If(test):  # As to see if it is full.
+                keyed.update(ast.walk(test))
+    return any(_is_named(node, _MANGLED.sub("", name)) for node in nodes if node not in keyed)
+
+
+@functools.cache
+def _read(code: types.CodeType, name: str) -> tuple[list[_Store], bool]:
+    nodes, arguments = nodes_of(code), inspect.getargs(code)
     given = {*arguments.args, arguments.varargs, arguments.varkw} - {"self", "cls"}
     for loop in (node for node in nodes if isinstance(node, ast.For)):  # As over `kwargs.items()`.
         given |= _names(loop.target) if _names(loop.iter) <= given else set()

@@ -10,9 +10,9 @@ import dis
 import functools
 import sys
 from types import CodeType, FunctionType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from tessel.ambient.installed import packages, places, purposes, setters, settings
+from tessel.ambient.installed import packages, places, purposes, setters, settings, surveys
 from tessel.cpython.warmth import cold, has_run
 from tessel.values import hooks
 from tessel.values._guard import Guard
@@ -27,6 +27,7 @@ class Place(NamedTuple):
     is_global: bool
     homes: tuple[str, ...]  #: The packages whose code may.
     makers: tuple[str, ...] = ()  #: The functions that store into it, and do not build on it.
+    owners: tuple[str, ...] = ()  #: The names of what holds it, and of that object's classes.
 
     @property
     def key(self) -> str:
@@ -62,6 +63,9 @@ class Aside:
         self._by_task.add(place.key)
         self._watched[place.key], keys = place, tuple(map(str, path))
         hooks.tell("changed", tuple(place), keys, sign_at(keys), callable(places.find(path)))
+        is_option = type(places.find(path)) in (bool, int, float, str) and settings.was_there(path)
+        if is_option and place.makers and can_be_read(place):
+            hooks.tell("readable", place.key, sorted(_readers(place)))
         return True
 
     def tell_reads(self) -> None:
@@ -87,7 +91,9 @@ def place_of(path: places.Path) -> Place | None:
     named = purposes.named_part(path)
     while not (place := _place_at(named)).makers and len(named) > 2 and not can_be_read(place):
         named = purposes.named_part(named[:-1])
-    return place if place.makers or can_be_read(place) or not places.is_public(path) else None
+    is_named = place.makers or can_be_read(place) or not places.is_public(path)
+    words = place.name, *place.owners[:1]
+    return place if is_named and not surveys.compiled_code_has(words, place.homes) else None
 
 
 def sign_at(path: places.Path) -> str:
@@ -98,8 +104,20 @@ def sign_at(path: places.Path) -> str:
 
 
 def names_for(place: Place) -> set[str]:
-    """Return those by which the user's code could read it. A method's has its class's."""
-    return {place.name, *_readers(place)}
+    """Return those by which the user's code could read more of a cache than it would fill."""
+    whole = (code for code in _codes_using(place) if purposes.takes_whole(code, place.name))
+    found = new = set(map(_called_as, whole))
+    known = [each for home in place.homes for each in settings.functions.get(home, ())]
+    codes = [code for each in (known if found else ()) for code in _codes_in(each)]
+    while new := {_called_as(code) for code in codes if not new.isdisjoint(code.co_names)} - found:
+        found = found | new
+    return {place.name, *_readers(place), *found}
+
+
+def _called_as(code: CodeType) -> str:
+    """A special method goes by its class."""
+    *outer, name = code.co_qualname.partition(".<")[0].split(".")
+    return outer[-1] if outer and name.endswith("__") else name
 
 
 def can_be_read(place: Place) -> bool:
@@ -116,21 +134,21 @@ def _readers(place: Place) -> set[str]:
 
 
 def _ran(place: Place) -> set[str]:
-    return {
-        code.co_qualname
-        for function, names in _users(place).items()
-        for code in _codes_in(function)
-        if code.co_qualname in names and has_run(code)
-    }
+    return {code.co_qualname for code in _codes_using(place) if has_run(code)}
+
+
+def _codes_using(place: Place) -> list[CodeType]:
+    return [c for e, names in _users(place).items() for c in _codes_in(e) if c.co_qualname in names]
 
 
 @functools.cache
 def _place_at(path: places.Path) -> Place:
     homes = {module.partition(".")[0] for module in purposes.modules_near(path)}
-    place = Place(path[0], str(path[-1]), len(path) == 2, tuple(sorted(homes)))
-    codes = [
-        c for e, names in _users(place).items() for c in _codes_in(e) if c.co_qualname in names
-    ]
+    bases = [*filter(packages.of, purposes.classes_at(path[:-1]))]
+    classes = (cls.__name__ for cls in bases if cls.__module__ == bases[0].__module__)
+    owners = str(path[-2]).rpartition(".")[2], *classes
+    place = Place(path[0], str(path[-1]), len(path) == 2, tuple(sorted(homes)), (), owners)
+    codes = _codes_using(place)
     # A property's getter and setter have one name.
     others = {code.co_qualname for code in codes if not purposes.only_makes(code, place.name)}
     return place._replace(makers=tuple(sorted({code.co_qualname for code in codes} - others)))
@@ -155,9 +173,29 @@ def _find_users(place: Place, function_count: int) -> dict[FunctionType, set[str
             if place.is_global:
                 is_computed = function.__globals__ is module and "globals" in code.co_names
                 is_named = is_computed or (is_named and _uses_global(code, function, place))
-            if is_named:
+            if is_named or _may_work_out(code, function.__globals__, place):
                 found.setdefault(function, set()).add(code.co_qualname)
     return found
+
+
+def _may_work_out(code: CodeType, names: dict[str, Any], place: Place) -> bool:
+    """Say whether it asks a place's owner for attributes by name, or has a helper do that."""
+    owners = {*place.owners, *["modules"] * (names.get("__name__") == place.module)}
+    if not owners.isdisjoint(code.co_qualname.split(".")[:-1]):
+        owners |= {"self", "cls"}
+    elif owners.isdisjoint(code.co_names):
+        return False
+    helpers = [w for w in code.co_names if type(e := names.get(w)) is FunctionType and _asks(e)]
+    if purposes.BY_NAME.isdisjoint(code.co_names) and not helpers:
+        return False
+    return bool(owners & purposes.asked_for(place.name, purposes.nodes_of(code), helpers))
+
+
+@functools.cache
+def _asks(helper: FunctionType) -> bool:
+    code = helper.__code__
+    nodes = [] if purposes.BY_NAME.isdisjoint(code.co_names) else purposes.nodes_of(code)
+    return not purposes.asked_for("", nodes).isdisjoint(code.co_varnames[: code.co_argcount])
 
 
 def _codes_in(function: FunctionType) -> list[CodeType]:

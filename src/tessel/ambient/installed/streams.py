@@ -11,6 +11,7 @@ from types import FunctionType
 from typing import Any
 
 from tessel.ambient.installed import _survey, surveys, words
+from tessel.ambient.installed.fills import is_fill
 
 _MOST_OBJECTS = 256  # That a seeding makes. A step that makes more has imported or compiled them.
 _ATOMS = str, bytes, int, float, bool, type(None)
@@ -73,10 +74,12 @@ class Stream:
     def is_reset_by(self, seed: Callable[[], Any], was: Reading, first: Reading) -> bool:
         """Say whether seeding undoes any change since `was`, which tells a draw from a cache.
 
-        `first` is from just after the step.
+        `first` is from just after the step. Plain data in a place that was empty is a cache too.
         """
         now, kept_alive = self.read(), []
+        tables = {id(each): each for each in self._objects if type(each) is dict}
         moved = [key for key in was if now.get(key) != was[key]]
+        moved = [k for k in moved if was[k] is not None or not is_fill(tables[k[0]].get(k[1]))]
         readings = []
         for change in bool, seed, seed:  # A list of free blocks may come right once, by chance.
             kept_alive += self._made

@@ -117,6 +117,23 @@ def variables_of(wanted: Collection[str]) -> bytes:
     return pack(span for each in found for span in unpack(each) if span[1] <= _MOST_VARIABLES)
 
 
+def compiled_code_has(words: Collection[str], wanted: Collection[str]) -> bool:
+    """Say whether an extension module of these packages has all the words, as any text."""
+    return any(
+        all(_has_word(path, spans, word) for word in words)
+        for path, spans in _survey.libraries()
+        if _package_of_library(path) in wanted and not os.path.basename(path).startswith(b"lib")
+    )
+
+
+@functools.cache
+def _has_word(path: bytes, spans: bytes, word: str) -> bool:
+    with open(path, "rb") as file:
+        if f"{word}\0".encode() in file.read():
+            return True
+    return id(sys.intern(word)) in array("Q", _survey.copy(spans))
+
+
 def with_blocks(spans: bytes, depth: int = _DEPTH) -> bytes:
     return _survey.follow(spans, _heap_start(), depth, _MOST_WORDS)
 

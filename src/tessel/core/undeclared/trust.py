@@ -13,9 +13,10 @@ from tessel.core.columns import gather
 from tessel.core.copies import Copies
 from tessel.core.graph import Graph
 from tessel.core.undeclared.order import Order
+from tessel.protocol.script import FEWEST_TRUSTED_CALLS
 
 # Calls that earn trust. Fewer do once the job stores much, for doubt is then dear.
-_CALLS, _DEAR_CALLS, _DEAR_BYTES = 256, 16, 256 * 2**20
+_CALLS, _DEAR_CALLS, _DEAR_BYTES = 256, FEWEST_TRUSTED_CALLS, 256 * 2**20
 
 
 class Trust:
@@ -24,6 +25,7 @@ class Trust:
         self.sites: set[int] = set()
         self.user_kinds: set[int] = set()  #: Those that have used undeclared files.
         self.suspects: dict[int, int] = {}  #: Untrusted sites that have, with a kind of each.
+        self.heirs: set[int] = set()  #: User kinds that have yet to run. See `inherit`.
         self.was_gained = self.was_lost = False  #: Since somebody cleared these.
         self._calls: Counter[int] = Counter()  # By site, since it was last blamed.
         self._factor: dict[int, float] = {}  # How many times the usual number a site needs.
@@ -34,6 +36,12 @@ class Trust:
     @property
     def is_dear(self) -> bool:
         return self._copies.live_bytes > _DEAR_BYTES
+
+    def inherit(self, kind: int, earlier: int | None) -> None:
+        """A function is sent anew. Its first calls may be fused, so its habits must be expected."""
+        if earlier in self.user_kinds:
+            self.user_kinds.add(kind)
+            self.heirs.add(kind)
 
     def may_use_files(self, task: int) -> bool:
         site = self._graph.tasks.site[task]
@@ -50,6 +58,7 @@ class Trust:
         """Of these tasks, `users` used undeclared files."""
         tasks = self._graph.tasks
         self.user_kinds.update(gather(tasks.kind, users))
+        self.heirs.difference_update(gather(tasks.kind, ran) if self.heirs else ())
         if self.sites.issuperset(sites := gather(tasks.site, ran)):
             return
         for task in users:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from tessel.core.attempts import Unit
 from tessel.core.master import Master
@@ -19,6 +20,7 @@ from tessel.master.observer.meter import Meter
 from tessel.protocol.deeds import Deeds, Did, Source
 from tessel.protocol.heads import JobRecord
 from tessel.protocol.insight import Signature, Snapshot
+from tessel.protocol.job_names import Folder, Known, is_same_command
 from tessel.protocol.nodes import Ran
 from tessel.protocol.script import Progress, Start
 from tessel.protocol.wording import as_text
@@ -34,6 +36,18 @@ PATIENCE_SECONDS = 10.0  # At the run's end, with the disk.
 def new_run(start: Start, name: str, job: JobRecord) -> Run:
     places = start.job.folder.path, os.fsencode(os.path.realpath(start.cluster))
     return Run(job.id, job.epoch, name, start.job.title, *places, Runner.ourselves(), time.time())
+
+
+def unfinished_job(start: Start) -> str:
+    """Return the id of this command's last job, here or in a folder that may have moved here."""
+    cluster = os.fsencode(os.path.realpath(start.cluster))
+    folders = start.job.folder.path, start.job.moved_from
+    for run in (run for run in storage.latest_runs() if run.cluster == cluster):
+        known = Known(run.name, run.title, Folder(run.folder), False, run.began)
+        is_same = is_same_command(known, replace(start.job, moved_from=run.folder))
+        if is_same and (run.folder in folders or not os.path.exists(run.folder)):
+            return run.job if run.ending in ("", "stopped") else ""
+    return ""
 
 
 def packages_of(start: Start) -> dict[str, str]:

@@ -6,11 +6,12 @@ an array's address; see `objects.renaming.addresses`. All are looked for as an o
 """
 
 import contextlib
+import functools
 import gc
 import sys
 import weakref
 from collections import OrderedDict
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Mapping
 from typing import Any
 
 import numpy as np
@@ -22,9 +23,10 @@ from tessel.objects.renaming import addresses, pointers
 from tessel.objects.renaming.census import census, owner_of
 from tessel.objects.renaming.memory import Block, is_array
 from tessel.usercode.sites import Site
-from tessel.values import hooks
+from tessel.values import codec, hooks
+from tessel.values.errors import Unfit, met
 from tessel.values.garbage import TRIALS, confirmed
-from tessel.values.members import has_lent_its_dict
+from tessel.values.members import has_lent_its_dict, stop_at_pending
 
 _BUFFER_REFERENCES = 3  # The array's, and two while they are being counted.
 
@@ -32,14 +34,16 @@ _BUFFER_REFERENCES = 3  # The array's, and two while they are being counted.
 def has_escapes(site: Site, members: list[object], blocks: Mapping[int, Block]) -> bool:
     """`blocks` has the memory that is being written already, by the id of its owner."""
     pointers.thaw()
+    confirm = functools.partial(_confirmed, site, members)
     if site.has_escapes or any(map(_is_over_a_file, members)):
         return True
-    if confirmed(lambda: any(_is_lent(item, blocks) for item in members)):
+    if confirm(lambda: any(_is_lent(item, blocks) for item in members)):
         return _note_loan(site)
     arrays = list(filter(is_array, members))
     if LIBRARIES and any(hooks.is_within_reach(_plain(array)) for array in arrays):
         return True
-    site.has_escapes = confirmed(lambda: _has_pointers(members, arrays))
+    site.has_escapes = confirm(lambda: _has_pointers(members, arrays))
+    # A fingerprint would leave their addresses about.
     if site.has_escapes or not confirmed(lambda: addresses.are_kept(arrays, members, blocks)):
         return site.has_escapes
     site.advise_if_repeated(
@@ -47,6 +51,25 @@ def has_escapes(site: Site, members: list[object], blocks: Mapping[int, Block]) 
         " they write. Give that code a copy."
     )
     return _note_loan(site)
+
+
+def _confirmed(site: Site, members: list[object], question: Callable[[], bool]) -> bool:
+    """The call has its snapshot, and a collection runs the callbacks of weak references."""
+    if not question():
+        return False
+    before = _fingerprint(members)
+    answer = confirmed(question)
+    if before != _fingerprint(members) == _fingerprint(members):  # Some differ each time.
+        problem = (
+            f"a finalizer has changed what {site.name} writes, in the middle of that call. Call"
+            " gc.collect() before it"
+        )
+        raise met(Unfit(problem, [site.number]))
+    return answer
+
+
+def _fingerprint(members: list[object]) -> int:
+    return codec.fingerprint(members, stop_at_pending)
 
 
 def _note_loan(site: Site) -> bool:

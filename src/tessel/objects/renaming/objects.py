@@ -42,6 +42,7 @@ class Objects:
         self.held: dict[int, Held] = {}
         self.blocks: dict[int, Block] = {}  #: By the id of their owner.
         self._release = release
+        self.on_trap: Callable[[], None] = lambda: None
         self._owners: set[int] = set()  # By id: what is trapped, and is being decoded into.
         self.aliases: Aliases  #: It sets this itself.
         self._drop, self.lock = drop, lock
@@ -252,6 +253,7 @@ class Objects:
         held = self.held.get(id(instance))
         if held is None:
             held = self.held[id(instance)] = Held(instance)
+            self.on_trap()
             self._room -= 1
         if type(instance) is not Future:
             self._traps.arm(instance)

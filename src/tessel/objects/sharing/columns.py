@@ -50,6 +50,17 @@ class Columns:
         self._new: set[int] = set()  # The tokens of roots whose holders are yet to be counted.
         self.open: set[Kept] = set()  #: Roots that the script can write unheard.
         self._bereft: set[Kept] = set()  # Roots that have lost a block.
+        #: The versions and lines that write a frame whose columns had other holders in the script.
+        self.sharing, self.sharing_sites = set[int](), set[int]()
+
+    def note_sharing(
+        self, site: int, writes: Sequence[Any], first: int, objects: Sequence[Any]
+    ) -> None:
+        """Line by line pandas copies such a column before a write, and in a worker it does not."""
+        is_continued = not self.sharing.isdisjoint(each for each in writes if type(each) is int)
+        if is_continued or any(block.refs.has_reference() for block in frame_blocks(objects)):
+            self.sharing.update(range(first, first + len(writes)))
+            self.sharing_sites.add(site)
 
     def note(self, objects: Sequence[Any], *, is_synced: bool = False) -> None:
         """The columns among these objects have just been lent or synced."""

@@ -8,12 +8,13 @@ waited for. A wrong guess is `Unfit`, unless only calls have missed a change, an
 import os
 import threading
 import weakref
+from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from tessel.client.link import Link
 from tessel.usercode.gating import sources
-from tessel.usercode.sites import Site
+from tessel.usercode.sites import Site, Sites
 from tessel.values import _audit, compare, forms, gaps, hooks
 from tessel.values.errors import Unfit
 from tessel.values.modules import is_user_class
@@ -124,6 +125,48 @@ class Forms:
             key = id(value)
             return weakref.ref(value, lambda _: self._latest.pop(key, None))
         return [id(getattr(value, name, None)) for name in forms.family(type(value)).attributes]
+
+
+class FormsOfInputs:
+    """The same for objects in versions. A sync gives their forms."""
+
+    def __init__(self, link: Link, sites: Sites, refuse: Callable[[Unfit, int], None]) -> None:
+        self._link, self._sites, self._refuse = link, sites, refuse
+        self._inputs = OrderedDict[int, list[int]]()  # By ticket.
+        self._risen: dict[int, tuple[dict[int, int], Site]] = {}  # By version, and then number.
+
+    def note_call(self, ticket: int, inputs: list[int], first_unheard: int) -> None:
+        while self._inputs and next(iter(self._inputs)) < first_unheard:
+            self._inputs.popitem(last=False)
+        self._inputs[ticket] = inputs
+
+    def hear(self, ticket: int, site: Site, position: int, risen: dict[int, int]) -> None:
+        if (inputs := self._inputs.get(ticket)) is None:
+            return
+        earlier, sorter = self._risen.get(version := inputs[position], ({}, site))
+        # A call that gets it inside another object may well not use it.
+        if risen.get(0, forms.FIRST) < earlier.get(0, forms.FIRST):
+            problem = (
+                f"{sorter.name} rearranges a matrix or a table that {site.name} then reads. Call"
+                " sum_duplicates() or rechunk() on it in the task that makes it"
+            )
+            # If it is made in the script, `Forms` follows it, and its readers stay parallel.
+            makers = [each for each in self._sites.by_number if each.first_ticket == version - 1]
+            blamed = makers[-1] if makers and not makers[-1].is_lifted else sorter
+            unfit = Unfit(problem, [blamed.number])
+            unfit.is_of_a_value = True
+            self._refuse(unfit, site.number)
+        elif risen:
+            self._risen[version] = earlier | risen, sorter
+
+    def after_decoding(self, version: int, objects: Sequence[Any]) -> None:
+        if not (unsettled := forms.strictly_unsettled(objects)):
+            return
+        if readers := [each for each, inputs in [*self._inputs.items()] if version in inputs]:
+            self._link.wait(readers[-1])
+        for number, form in self._risen[version][0].items() if version in self._risen else ():
+            if form > unsettled.get(number, forms.LAST):
+                forms.family(type(objects[number])).give(objects[number], form)
 
 
 def _is_likely(cls: type) -> bool:

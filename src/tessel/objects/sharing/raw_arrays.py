@@ -35,6 +35,7 @@ class Listener(Protocol):
         """The user's code is about to be told that these are two, or share no memory."""
 
 
+EVENT = "raw write"  #: A task's write has shown in one.
 listener: Listener | None = None
 _handed_out = weakref.WeakValueDictionary[int, Any]()  # By id.
 _has_locked = False  # Whether pandas has made any array read-only.

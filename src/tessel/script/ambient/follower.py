@@ -3,11 +3,12 @@
 import atexit
 import functools
 import traceback
+from contextlib import suppress
 from typing import Any
 
-from tessel.ambient import signals
+from tessel.ambient import loggers, signals
 from tessel.ambient.generators import GENERATORS, untouched
-from tessel.client.link import Link
+from tessel.client.link import JobStopped, Link
 from tessel.script.ambient.figures import Figures, Numbering, Submit
 from tessel.script.ambient.fills import Fills
 from tessel.script.ambient.foresight import foresee
@@ -15,6 +16,7 @@ from tessel.script.ambient.homebound import Homebound
 from tessel.script.ambient.installed import draws
 from tessel.script.ambient.installed.turns import Turns
 from tessel.script.ambient.leftovers import Leftovers
+from tessel.script.ambient.loggers import Loggers
 from tessel.script.ambient.uses import Uses
 from tessel.script.printing.logs import Logs
 from tessel.script.printing.output import Output
@@ -31,6 +33,7 @@ class Follower:
         self._numbering = Numbering(output, Figures(output), lambda: link.next_ticket)
         Fills(output, heir.objects)
         Logs(output)
+        Loggers(output)
         self.leftovers = Leftovers(link, output, sites)
         self._turns = Turns(output, self.leftovers.keep_home)
         self._exit_handlers: list[bytes] = []
@@ -69,8 +72,9 @@ class Follower:
                 traceback.print_exc()
 
     def _exit_in_turn(self) -> None:
-        self._output.drain()
-        self.run_exit_handlers()
+        with suppress(JobStopped):  # The run's end reports that.
+            self._output.drain()
+            self.run_exit_handlers()
 
     def look(self) -> None:
         """Tell what the script has done to the global generators since the last look."""
@@ -82,6 +86,7 @@ class Follower:
                 self._output.tell("set", generator.place, "")
             generator.mark()
         self._turns.look()
+        loggers.tell()
 
     def take_doubt(self) -> bool:
         """Whether the script has drawn after a task that may seed, since this was last asked."""

@@ -23,6 +23,10 @@ _KNOWN = re.compile(
     r"|set(context|bufsize|locale|rlimit|recursionlimit)|umask|style\.use|rcParams\.update)$"
     r"|^seaborn\.set$|^numpy\.seterr(call)?$"
 )
+#: These add an entry to one, which later calls are taken to leave as it is.
+_REGISTERS = re.compile(
+    r"colormaps\.register$|^(mimetypes\.add_|(csv|sqlite3)\.register|copyreg\.)"
+)
 _SEEDS = re.compile("seed|srand", re.IGNORECASE)
 _OWNERS = re.compile(r"(rcParams|options\.display|options\.mode|getcontext\(\))$")
 #: Short of these words, they only decide what goes to standard error.
@@ -135,6 +139,8 @@ def _changes(
         if type(node) is ast.Name or type(node) is ast.Attribute:
             if node not in called and is_known(text.name(node)):
                 changes.append(Change("", True))
+        elif _REGISTERS.search(text.called(node)):
+            changes.append(Change("", varies=False))
         elif (watch := _watch_for(text, node, whole.get(node), gives_nothing)) is None:
             used.add(text.called(node).partition(".")[0])
         else:

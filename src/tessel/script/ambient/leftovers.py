@@ -11,27 +11,29 @@ and another process reads that, the job stops, and its next run waits for that t
 
 import functools
 import sys
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
-from tessel.ambient import data, state
-from tessel.ambient.installed import packages, places, readers, settings
+from tessel.ambient import data, guest, libraries, state
+from tessel.ambient.installed import packages, places, purposes, readers, settings
 from tessel.client.link import Link
+from tessel.protocol.work import TRIED_CALLS
 from tessel.script.ambient.figures import Submit
 from tessel.script.ambient.foresight import Change, Sight
 from tessel.script.ambient.installed import draws, history
 from tessel.script.ambient.installed.hooks import for_statement
-from tessel.script.ambient.names import text_with
+from tessel.script.ambient.names import last, text_with
 from tessel.script.printing.output import Output
 from tessel.script.residue.judge import home_note
 from tessel.usercode.sites import Site, Sites
 from tessel.values import codec, hooks
-from tessel.values.errors import Unfit
+from tessel.values.errors import AGAIN, Unfit
 
 _FIX = "Make the change in the script, or in a `with` block in the task"
 _TABLES = (
     *("printing", "context", "decimal", "errors", "warnings", "locale", "rounding"),
-    *("pandas", "xarray", "matplotlib", "zarr", data.NAME),
+    *("pandas", "xarray", "matplotlib", "zarr", "mimetypes", data.NAME, *libraries.REGISTRIES),
 )
 
 
@@ -52,6 +54,7 @@ class Leftovers:
         self._signs: dict[str, dict[places.Path, str]] = {}  # Of what tasks have left, by that key.
         self._early_reads: dict[str, str] = {}
         output.notices |= {"changed": self._hear_of_change, "read": self._hear_of_read}
+        output.notices["readable"] = self._hear_of_reader
         output.notices["leftovers"] = self._hear_of_tables
         output.notices["settings"] = self._hear_of_settings
         output.notices["seeded"] = self._hear_of_seeding
@@ -119,7 +122,7 @@ class Leftovers:
         """Stop the job, and have its next run keep these sites' calls in the script."""
         for site in sites:
             self._notes[home_note(self._sites.by_number[site])] = package.encode()
-        again = "Or run the same command again, and those tasks will run in the script"
+        again = f"Or run {AGAIN}, and those tasks will run in the script"
         self._output.object_to(Unfit(f"{problem}. {again}", sites), sites[0])
 
     def _after_call(self, site: Site, key: object, seeded: set[str]) -> None:
@@ -162,14 +165,19 @@ class Leftovers:
         self.deferred, self._sets_up = range(0), None
         draws.take_on(self._left)
 
-    def _hear_of_tables(self, encoded: bytes, places: Any = ()) -> None:
-        """`places` has the table and name of each change, but for a library's lazy start."""
+    def _hear_of_tables(self, encoded: bytes, places: Any = (), firsts: Any = ()) -> None:
+        """`places` has each change's table and name. `firsts` are paths that had held None."""
 
         def take_on() -> None:
             state.EVERYTHING.apply(codec.decode(encoded)[0])
             hooks.state_changed()
 
         names = [n if t == data.NAME else f"{n} ({t})" for t, n in places if t in _TABLES]
+        # They are a lazy start, unless the task calls a setter of that module.
+        called = {
+            each.watch.rpartition(".")[0] for each in self._foreseen.get(self._output.site, ())
+        }
+        names += [".".join(path) for path in firsts if guest.SETTER + path[0] in called]
         self._hear(take_on, names)
 
     def _hear_of_settings(self, encoded: bytes, names: list[str]) -> None:
@@ -181,7 +189,7 @@ class Leftovers:
             self._notes[home_note(site)] = names[0].partition(".")[0].encode()
             problem = (
                 f"a task leaves {names[0]} changed, to a value that cannot be sent. {_FIX}. Or run"
-                " the same command again, and that task will run in the script"
+                f" {AGAIN}, and that task will run in the script"
             )
             self._output.object_once(Unfit(problem), site.number)
 
@@ -200,11 +208,25 @@ class Leftovers:
         state.watched.add(place.watched_name)
         hooks.state_changed()
         self._output.watch_prints()
-        if not is_callable and text_with(self._sites.by_number[site].file).spells(place.name):
+        text = text_with(self._sites.by_number[site].file)
+        asked = {last(text.imports.get(e, e)) for e in purposes.asked_for(place.name, text.nodes)}
+        if not is_callable and (text.spells(place.name) or asked.intersection(place.owners)):
             self._object_to_read(place.key, "its own code", "the script")
         if function := self._early_reads.pop(place.key, ""):
             self._object_to_read(place.key, function, "another task")
         self.look()
+
+    def _hear_of_reader(self, key: str, names: list[str]) -> None:
+        """Calls that were made before the change was known are not watched, and few are tried."""
+        counts, later, sites = Counter[object](), set(), self._sites.by_number
+        for number, ticket in [*history.last_calls.items()]:
+            counts[sites[number].callee] += history.counts[number]
+            if ticket > self._output.ticket:
+                later.add(sites[number].callee)
+        site = sites[self._output.site]
+        if any(counts[each] > TRIED_CALLS for each in later - {site.callee}):
+            for name in (each for each in names if text_with(site.file).spells(last(each))):
+                self._object_to_read(key, name, "perhaps another task")
 
     def _hear_of_read(self, key: str, function: str, is_own: bool) -> None:
         """It `is_own` if an earlier task of the same worker has changed the place."""
@@ -221,7 +243,7 @@ class Leftovers:
             self._notes[home_note(self._sites.by_number[site])] = package.encode()
             problem = (
                 f"a task leaves the setting {text} changed, and {reader} reads it, in {function}."
-                f" {_FIX}. Or run the same command again, and that task will run in the script"
+                f" {_FIX}. Or run {AGAIN}, and that task will run in the script"
             )
             self._output.object_once(Unfit(problem, [site]), site)
 
@@ -248,7 +270,7 @@ class Leftovers:
 
     def _refuse(self, problem: str, site: int) -> None:
         self._notes[_wait_note(self._sites.by_number[site])] = b"1"
-        again = "Or run the same command again, and that task's calls will wait"
+        again = f"Or run {AGAIN}, and that task's calls will wait"
         (error := Unfit(f"{problem}. {again}", [site])).is_noted = True
         self._output.object_once(error, site)
 

@@ -6,12 +6,14 @@ import functools
 import re
 import sys
 from collections.abc import Iterator
+from types import ModuleType
 from typing import Any
 
 from tessel.usercode.gating import loader, sources, syntax
 from tessel.values.modules import is_user_module
 
 Function = ast.FunctionDef | ast.Lambda
+Imports = tuple[tuple[str, str], ...]
 
 _SCOPES = re.compile(r"(context|printoptions|errstate|set_options|catch_warnings|patch\.dict)$")
 _BINDINGS = {ast.FunctionDef, ast.ClassDef, ast.Import, ast.ImportFrom, ast.Assign}
@@ -19,10 +21,10 @@ _VALUES = {ast.Lambda, ast.Name, ast.Attribute}
 
 
 class Text:
-    def __init__(self, files: tuple[str, ...]) -> None:
+    def __init__(self, files: tuple[str, ...], imports: Imports) -> None:
         self.nodes = [node for file in files for node in syntax.walk(sources.tree_of(file))]
         self.functions: dict[str, list[Function]] = {}
-        self.imports: dict[str, str] = {}
+        self.imports = dict(imports)
         self._aliases: dict[str, ast.expr] = {}
         for node in self.nodes:
             if type(node) in _BINDINGS:
@@ -152,7 +154,10 @@ class Text:
 
 
 def text_with(*files: str) -> Text:
-    return _text_of(frozenset([*files, *sources.texts, *_files(len(sys.modules))]))
+    """A notebook's other cells are not among the texts, so its globals say what they imported."""
+    names = [] if loader.has_script else [*vars(sys.modules["__main__"]).items()]
+    imports = tuple((name, each.__name__) for name, each in names if type(each) is ModuleType)
+    return _text_of(frozenset([*files, *sources.texts, *_files(len(sys.modules))]), imports)
 
 
 @functools.lru_cache(maxsize=1)
@@ -161,9 +166,9 @@ def _files(module_count: int) -> list[str]:
 
 
 @functools.lru_cache(maxsize=1)
-def _text_of(files: frozenset[str]) -> Text:
+def _text_of(files: frozenset[str], imports: Imports) -> Text:
     with sources.without_collections():
-        return Text(tuple(sorted(filter(sources.is_users, files))))
+        return Text(tuple(sorted(filter(sources.is_users, files))), imports)
 
 
 def last(name: str) -> str:

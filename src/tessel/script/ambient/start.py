@@ -1,6 +1,6 @@
 """What must be watched from the script's first line. It leaves NumPy for the script to import."""
 
-from tessel.ambient import compiled, generators, limits, media, signals, variables  # noqa: F401  (They watch.)
+from tessel.ambient import compiled, generators, limits, loggers, media, signals, variables  # noqa: F401  (They watch.)
 from tessel.ambient.installed import seedings
 from tessel.intercept import variables as touches
 from tessel.paths.hooks import unwatched
@@ -12,6 +12,7 @@ from tessel.values import properties
 
 def watch(output: Output) -> None:
     compiled.watch()
+    loggers.watch()
     variables.follow()
     touches.log.is_on = True
     properties.watch()

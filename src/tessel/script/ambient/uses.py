@@ -6,6 +6,7 @@ that each reader should have seen.
 """
 
 from tessel.ambient import generators, workdir
+from tessel.script.ambient.names import text_with
 from tessel.script.printing.output import Output
 from tessel.values.errors import Unfit
 
@@ -15,7 +16,17 @@ class Uses:
         self._output = output
         self._latest: dict[str, tuple[str, int]] = {}  # With the site of the task that set each.
         self._missed: tuple[str, str] | None = None  # What the last read should have seen.
-        output.notices |= {"set": self.set, "saw": self.saw}
+        output.notices |= {"set": self.set, "saw": self.saw, "imported": self._imported}
+        self._files: dict[str, str] = {}  # Of the modules that tasks have imported for themselves.
+
+    def _imported(self, module: str, file: str) -> None:
+        is_other = self._files.setdefault(module, file) != file
+        if is_other and not any(map(text_with().spells, ("modules", "reload"))):
+            problem = (
+                f"a task imports {module} from {file}, though an earlier one has from another"
+                " file. Load each with runpy.run_path"
+            )
+            self._output.object_once(Unfit(problem), self._output.site)
 
     def set(self, place: str, value: str) -> None:
         if self._missed == (place, value):  # It only looked to see if it must set a default.

@@ -18,6 +18,7 @@ from tessel.script.printing.progress_lines import describe, name_waits, summariz
 from tessel.script.start.hosted import ipython
 from tessel.system.errors import ClusterError
 from tessel.system.own_time import time
+from tessel.usercode.sites import Sites
 from tessel.values.report import read_report
 
 _SAMPLE_SECONDS = 0.1
@@ -27,8 +28,8 @@ _MESSAGE_CHARACTERS = 300
 
 
 class Progress:
-    def __init__(self, link: Link, options: RunOptions, started: float) -> None:
-        self._link, self._started = link, started
+    def __init__(self, link: Link, sites: Sites, options: RunOptions, started: float) -> None:
+        self._link, self._sites, self._started = link, sites, started
         self._is_interactive = not options.script.name
         self.latest: Snapshot | None = None
         self._news: deque[Failed | str] = deque()
@@ -124,7 +125,8 @@ class Progress:
                 return  # It had read an undeclared file too early, and has run again.
             failure = read_report(report.data).failure
             what = f"raised {failure.type_name}: {failure.message}" if failure else report.crash
-            what = what or "failed"
+            if not what or (failure and failed.ticket in self._sites.of_parts):
+                what = "failed"  # Another part may hold an earlier call's error, which then counts.
             first_line = what.partition("\n")[0][:_MESSAGE_CHARACTERS]
             with self._lock:
                 if not self._closed.is_set():

@@ -38,6 +38,7 @@ class Variables:
         self._set_at: dict[str, int] = {}  # By key: the next ticket when the script last set it.
         self._waits = 0
         self._first_call = 0  # The ticket of the latest call that is its line's first.
+        self._first_importer = 0  # The same, among those that seem to import a library.
         self._lent_imported: Settings = {}
         imported.on_change, variables.on_load = self._on_import, self._lend_imported
         variables.on_read, variables.on_capture = self._on_read, self._read_log
@@ -48,6 +49,7 @@ class Variables:
         """Come before a site's first call. It has `words` if it seems to set variables."""
         self._read_log()
         self._first_call = self._link.next_ticket
+        self._first_importer = self._first_call if may_import else self._first_importer
         if words is not None:
             self._is_expected = True
             self._asked = self._asked if any(map(variables.is_watched, words)) else set()
@@ -104,7 +106,8 @@ class Variables:
         environment, name, ticket = self._environment, key[1:], self._link.next_ticket
         if self._set_at.get(key) == ticket:
             return
-        if not name and self._first_call >= self._link.settled:
+        first = self._first_importer if name else self._first_call
+        if first >= self._link.settled and (not name or (first and _is_users_read())):
             self._output.before_use()  # That call shows what its line's imports set.
         with environment.lock:
             self._take_imported(name)
@@ -160,10 +163,7 @@ class Variables:
         """A task may work a name out, so the user's own first read of each waits."""
         if self._asked is None or key in self._asked:
             return False
-        frame: Any = sys._getframe()
-        while frame.f_back and frame.f_globals.get("__name__", "").startswith(_ON_THE_WAY):
-            frame = frame.f_back
-        self._asked.update([key] * sources.is_users(frame.f_code.co_filename))
+        self._asked.update([key] * _is_users_read())
         return key in self._asked
 
     def _miss(self, key: str, *, by_import: bool = False) -> None:
@@ -232,3 +232,10 @@ class Variables:
     def _object(self, key: str, user: str) -> None:
         site = self._environment.firsts()[key][1]
         self._output.object_to(self._judge.missed_variable(site, key[1:], user), site)
+
+
+def _is_users_read() -> bool:
+    frame: Any = sys._getframe()
+    while frame.f_back and frame.f_globals.get("__name__", "").startswith(_ON_THE_WAY):
+        frame = frame.f_back
+    return sources.is_users(frame.f_code.co_filename)

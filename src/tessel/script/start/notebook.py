@@ -6,6 +6,7 @@ the middle of Tessel's bookkeeping. There it is put off: until the next call of 
 until a repeat of the signal finds the cell somewhere safe.
 """
 
+import os
 import signal
 import threading
 from collections.abc import Callable
@@ -21,7 +22,7 @@ from tessel.values.modules import is_tessel_file
 if TYPE_CHECKING:
     from tessel.script.session import Session
 
-_REPEAT_SECONDS = 0.005
+_REPEAT_SECONDS, _PUBLISH_SECONDS = 0.005, 0.05
 # Bookkeeping takes microseconds. What takes this long is encoding or a library, and can be stopped.
 _PATIENCE_SECONDS = 2.0
 
@@ -31,9 +32,21 @@ class Cells:
         self._shell, self._session = shell, session
         self._put_off: tuple[float, Callable[..., Any]] | None = None  # When, and `Session.call`.
         self._expects_repeat = self._has_stopped = False
+        self._between, self._next_cell = threading.Lock(), threading.Event()
+        self._late_errors: list[BaseException] = []
         shell.events.register("pre_execute", self._begin)
+        shell.events.register("pre_run_cell", self._take_over)
         shell.events.register("post_run_cell", self._end)
+        with hooks.unwatched:
+            self._profile = os.path.realpath(shell.profile_dir.location)
+        self._take_over(None)
         self._begin()
+
+    def _take_over(self, info: object) -> None:
+        """Not for a silent request, which has no `_end` to start the publishing again."""
+        with self._between:
+            self._next_cell.set()
+        self._session.begin_cell(self._profile)
 
     def _begin(self) -> None:
         """A kernel puts Python's own handler back before each cell."""
@@ -51,6 +64,7 @@ class Cells:
             errors = self._session.end_cell(result.error_in_exec)
         except BaseException as raised:
             errors = [raised]
+        errors, self._late_errors = self._late_errors + errors, []
         for error in errors:
             if isinstance(error, JobStopped):
                 self._has_stopped = True
@@ -59,6 +73,20 @@ class Cells:
                 self._session.abandon_cell()
             result.error_in_exec = result.error_in_exec or error  # So that "Run All" stops here.
             self._shell.showtraceback((type(error), error.with_traceback(None), None))
+        if self._session.is_unpublished and not self._has_stopped:
+            self._next_cell.set()
+            self._next_cell = until = threading.Event()
+            threading.Thread(target=self._publish, args=[until], name="tessel", daemon=True).start()
+
+    def _publish(self, until: threading.Event) -> None:
+        """Leave the files of tasks that end between cells to the user, who may change them."""
+        while self._session.is_unpublished and not until.wait(_PUBLISH_SECONDS):
+            with self._between:
+                try:
+                    if not until.is_set():
+                        self._session.publish_done()
+                except BaseException as error:
+                    return self._late_errors.append(error)
 
     def _on_interrupt(self, number: int, frame: FrameType | None) -> None:
         is_repeat, self._expects_repeat = self._expects_repeat, False

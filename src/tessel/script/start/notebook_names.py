@@ -13,6 +13,16 @@ from tessel.paths.transaction import job_of
 from tessel.system.renames import identity_of
 
 
+def own_path() -> str | None:
+    """A kernel that another notebook has started, as by papermill, inherits that one's."""
+    path = os.environ.get("JPY_SESSION_NAME")
+    with suppress(OSError, KeyError):
+        inherited = Path(f"/proc/{os.environ['JPY_PARENT_PID']}/environ").read_bytes()
+        if os.fsencode(f"JPY_SESSION_NAME={path}") in inherited.split(b"\0"):
+            return None
+    return path
+
+
 @functools.cache
 def job_name(path: str) -> str:
     name = path

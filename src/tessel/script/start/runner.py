@@ -97,12 +97,20 @@ def run_to_the_end(execute: Callable[[], None]) -> NoReturn:
     except BaseException as raised:
         error = raised
     engine.get().unwind(error)
+    is_stranded = False
     if os.getpid() == process and not isinstance(error, KeyboardInterrupt):
         try:
-            _run_exit_handlers()  # The script's threads and exit handlers may still call tasks.
+            if error is not None:
+                from tessel.script.start import stranded
+
+                is_stranded = stranded.run_exit_handlers_if_any(error)
+            if not is_stranded:
+                _run_exit_handlers()  # The script's threads and exit handlers may still call tasks.
         except KeyboardInterrupt as interrupt:
             error = interrupt
     status = report(engine.get().finish(error))
+    if is_stranded:
+        stranded.exit_with(status)
 
     from tessel.script.start import teardown
 

@@ -1,13 +1,17 @@
 """The installed software that a job's results depend on. Tasks use it in place, and unwatched."""
 
+import ast
 import os
 import platform
 import re
 import site
 import sys
+import warnings
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
+from typing import Any
 
 import xxhash
 
@@ -19,8 +23,11 @@ _WITHOUT_EFFECT = re.compile(r"tessel|python[\d.]*|pip[\d.]*|setuptools|wheel|uv
 _VARIABLE = re.compile(r"""(?:environ\[|environ\.get\(|getenv\()\s*["'](\w+)""")
 _IMPORT = re.compile(r"(?m)^\s*(?:from|import) ([\w.]+(?:(?: as \w+)?, *[\w.]+)*)")
 _NAMING = re.compile(r"(?m)^( *(\w+) *= *(?:int\()?os\.(?:environ(?:\.get)?|getenv)[(\[][^(;\n]*)$")
-_PLAIN_PRINT = re.compile(r"(?m)^ *print\([^(;\n]*$")  # It calls nothing else.
-_PRINTING = re.compile(r"^\s*(print|log\w*\.\w+)\(.*", re.MULTILINE)
+_PRINTERS = r"print|log\w*\.(debug|info|warn|warning|error|critical|exception|log)"
+_GETTER = re.compile(r"(\w+\.)?(environ\.get|getenv)")
+_FORMATTER = re.compile(r"""int|str|['"].*\.format""")
+_JOINING = ast.JoinedStr, ast.FormattedValue, ast.BinOp, ast.Tuple, ast.keyword
+_ACTING = ast.Call, ast.NamedExpr
 #: A line of a package's RECORD for a file that is the same in every installation of one build.
 _RECORDED = re.compile(rb"^(?!\.\./|[^/\n]*\.dist-info/|_*editable).*,sha256=[\w-]+", re.MULTILINE)
 
@@ -77,16 +84,51 @@ def may_use_variable(script: Path, name: str) -> bool:
                             if (found := Path(file).read_text(errors="replace")) not in texts:
                                 texts.append(found)
                     seen.add(top)
-    rest = _PLAIN_PRINT.sub("", "\n".join({*texts, *_texts(script).values()}))
-    return any(re.search(rf"""["']{name}["']""", _without_printed(each, rest)) for each in texts)
+    rest = "\n".join(_unprinted(each, "print") for each in {*texts, *_texts(script).values()})
+    texts = [_without_unused(_unprinted(each, _PRINTERS), rest) for each in texts]
+    return any(re.search(rf"""["']{name}["']""", each) for each in texts)
 
 
-def _without_printed(text: str, rest: str) -> str:
-    """Leave out the lines that print, and those that name a variable only for such lines."""
+@cache
+def _unprinted(text: str, printers: str) -> str:
+    """Give each statement a line of its own, and leave out what is only printed."""
+
+    class Quiet(ast.NodeTransformer):
+        def visit_Expr(self, node: ast.Expr) -> ast.Expr:
+            call = node.value
+            if isinstance(call, ast.Call) and re.fullmatch(printers, ast.unparse(call.func)):
+                places = (ast.unparse(each.value) for each in call.keywords if each.arg == "file")
+                if all(place.startswith("sys.") for place in places):
+                    return ast.Expr(ast.List([*_acting_parts(call)], ast.Load()))
+            return node
+
+    with (
+        suppress(SyntaxError, ValueError, RecursionError),
+        warnings.catch_warnings(action="ignore"),
+    ):
+        return ast.unparse(Quiet().visit(ast.parse(text)))
+    return text
+
+
+def _acting_parts(printed: ast.AST) -> Iterator[Any]:
+    """Yield those that may do more than make text."""
+    for part in ast.iter_child_nodes(printed):
+        if _calls(part, _FORMATTER) or isinstance(part, _JOINING):
+            yield from _acting_parts(part)
+        elif any(isinstance(e, _ACTING) and not _calls(e, _GETTER) for e in ast.walk(part)):
+            yield part
+
+
+def _calls(node: ast.AST, names: re.Pattern[str]) -> bool:
+    return isinstance(node, ast.Call) and bool(names.fullmatch(ast.unparse(node.func)))
+
+
+def _without_unused(text: str, rest: str) -> str:
+    """Leave out the lines that name a variable which the `rest` does not use."""
     for line, name in _NAMING.findall(text):
         if len(re.findall(rf"\b{name}\b", rest)) == 1:
             text = text.replace(line, "")
-    return _PRINTING.sub("", text)
+    return text
 
 
 def survey(script: Path, *, is_thorough: bool) -> dict[bytes, bytes]:

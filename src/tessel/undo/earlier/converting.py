@@ -58,6 +58,7 @@ def convert(job: Job, title: str, ledger: Ledger | None, choice: Choice, notify:
         conversion.check(is_alone=len(own) == 1)
         doubts = _doubt(marks, ledger, notify)
         doubts = doubts._replace(kept=choice.kept_paths, noted=conversion.noted())
+        doubts = doubts._replace(is_blind=not own[-1].title)
         if own[-1].is_sealed:
             doubts = doubts._replace(until_ns=os.lstat(own[-1].file).st_mtime_ns + _EXIT_NS)
         opening.adopt(job, partial(conversion.records, doubts.since_ns))

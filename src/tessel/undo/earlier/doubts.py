@@ -4,7 +4,7 @@ import os
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tessel.undo import files, looks, stores
+from tessel.undo import files, looks, machines, stores
 from tessel.undo.jobs import LoggedRun
 from tessel.undo.records import Kind, Look, changed_paths
 
@@ -18,6 +18,7 @@ class Doubts(NamedTuple):
     kept: Sequence[str] = ()  #: The user has vouched for these.
     earliest_ns: int = 0  #: The job may have begun as early as this,
     noted: Sequence[str] = ()  #: which makes no difference to those that its journal has.
+    is_blind: bool = False  #: That release noted none of the script's own changes.
 
     def covers(self, path: str, time_ns: int) -> bool:
         if self.since_ns <= time_ns <= self.until_ns or files.is_within(path, self.paths):
@@ -31,24 +32,38 @@ class Doubts(NamedTuple):
 
 
 def markers(run: LoggedRun) -> set[str]:
-    """Return the files in doubt that a run has found and left alone, after an undo."""
+    """Return the files and folders in doubt that a run has gone by, after an undo."""
     doubts = Doubts(*files.load(f"{run.index.folder}/{_FILE}") or ())
     if not (doubts.noted and any(each.entry.number == 0 for each in looks.undone_before(run))):
         return set()
-    records, found = run.records(), set[str]()
+    records, found, searched = run.records(), set[str](), set[str]()
     for each in records:
         if (each.kind, each.a) == (Kind.LOOK, Look.LISTED):
             found.update(f"{each.path}/{name}" for name in files.names_in(each.path))
+            searched.add(each.path)
+        elif each.kind == Kind.LOOK and each.b < 0:
+            searched.add(os.path.dirname(each.path))
         elif each.kind in (Kind.LOOK, Kind.PRESENT):
             found.add(each.path)
-    known = {*changed_paths(records), *doubts.noted, *doubts.kept, run.entry.script}
+    used = {*changed_paths(records), *doubts.kept, run.entry.script}
     near = {run.index.directory, *map(os.path.dirname, doubts.noted)}
+    times = {p: os.lstat(p).st_mtime_ns for p in found if files.is_file(p)}
+    if not doubts.is_blind:
+        times, searched = {p: times[p] for p in times if files.is_within(p, near)}, set()
+    else:
+        around = {each for path in used for each in files.upwards(path)}
+        times |= {p: machines.birth_of(p) for p in found - around if files.is_folder(p)}
+        above = around.union(*map(files.upwards, doubts.noted))
+        searched = {p for p in searched if files.is_folder(p) and not stores.is_common(p)}
+        times |= {p: os.lstat(p).st_mtime_ns for p in searched - above if files.is_within(p, near)}
+    dated = (path for path in times if doubts.since_ns <= times[path] <= doubts.until_ns)
+    own = {*used, *doubts.noted, stores.home()}
+    # That release may have used up others of the inputs that this run has.
+    taken = {e.path for e in records if e.kind == Kind.OLD or (e.kind == Kind.MOVED and not e.a)}
+    spent = (path for path in taken - {*doubts.noted, *doubts.kept} if not files.exists(path))
     return {
-        path
-        for path in filter(files.is_file, found)
-        if files.is_within(path, near) and not files.is_within(path, known)
-        if not stores.is_inside(path)
-        if doubts.since_ns <= os.lstat(path).st_mtime_ns <= doubts.until_ns
+        *(path for path in dated if not (files.is_within(path, own) or stores.is_inside(path))),
+        *searched.intersection(map(os.path.dirname, spent)),
     }
 
 

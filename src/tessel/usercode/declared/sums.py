@@ -8,6 +8,7 @@ only a wait. What also depends on the call's values is left to `accumulators`.
 import ast
 import contextlib
 from collections.abc import Callable, Iterator, Mapping
+from types import MethodType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -56,6 +57,8 @@ class Proof(Premises):
         self.made: set[Path] = set()  #: And where one that it has not.
         self.keys: set[str] = set()  #: The variables that are keys of parts which it updates.
         self.is_guarded = False  #: Whether the task may catch the error of an update.
+        self.has_methods = False  #: Whether it needs the recorder to have the class's methods.
+        self.acts_after = False  #: Whether it may call a function after an update.
         self.is_strict = False  #: Whether it may turn NumPy's warnings into errors.
         uses = _Uses.of(self, function, key, given)
         self.conclude(uses is not None and uses.follow((), 0) is not None)
@@ -82,14 +85,24 @@ class _Uses(Uses[Proof]):
         if level > _MOST_STEPS or any(isinstance(node, deferring) for node in self._nodes):
             return None
         self._aliases = [(self._parameter, start)]
-        self._level, self._returned = level, set[Path]()
+        self._level, self._returned, self._updating = level, set[Path](), set[Any]()
         self._proof.is_strict |= not _STRICT.isdisjoint(self._function.__code__.co_names)
         shared = [n.names for n in self._nodes if isinstance(n, ast.Global | ast.Nonlocal)]
         for name, path in self._aliases:  # The list grows as it is read.
             uses = (node for node in self._nodes if isinstance(node, ast.Name) and node.id == name)
             if any(name in each for each in shared) or not all(self._adds(n, path) for n in uses):
                 return None
+        self._proof.acts_after |= any(map(self._is_followed, self._updating))
         return self._returned
+
+    def _is_followed(self, update: Any) -> bool:
+        """Say whether a call that is no update may come after this one."""
+        since, node = (update.end_lineno, update.end_col_offset), update
+        while (node := self._parents[node]) is not self._text:
+            if not isinstance(node, ast.Expr | ast.If | ast.With | ast.Try):  # It may repeat.
+                since = min(since, (getattr(node, "lineno", 0), 0))
+        calls = {each for each in self._nodes if isinstance(each, ast.Call)} - self._updating
+        return any((each.lineno, each.col_offset) >= since for each in calls)
 
     def _adds(self, node: ast.AST, path: Path) -> bool:
         """Say whether this expression, which gives a part, is only updated."""
@@ -159,6 +172,9 @@ class _Uses(Uses[Proof]):
         return True
 
     def _is_method(self, call: Any, name: str, path: Path) -> bool:
+        if not path and (uses := self._of_own_method(call.func)):
+            self._proof.has_methods = True
+            return self._is_only_updated_by(call, uses, path)
         operands = [*call.args, *(each.value for each in call.keywords)]
         if name in ("setdefault", "update", "subtract") and operands:
             self._proof.keys.update(_variables(operands[0]))
@@ -168,6 +184,13 @@ class _Uses(Uses[Proof]):
         is_listing = name in ("append", "appendleft", "extend", "insert")
         self._note(call, path, name, _LISTED if is_listing else ANY, operands)
         return name in METHODS and isinstance(self._parents[call], ast.Expr)
+
+    def _of_own_method(self, callee: ast.expr) -> "_Uses | None":
+        """`super()` would take the accumulator without naming it."""
+        method = self._value(callee)
+        if type(method) is not MethodType or "__class__" in method.__code__.co_freevars:
+            return None
+        return None if hasattr(method, "__wrapped__") else self.of(self._proof, method, -1, {})
 
     def _is_output(self, node: ast.AST, path: Path) -> bool:
         """Say whether it is what a ufunc updates in place."""
@@ -196,9 +219,13 @@ class _Uses(Uses[Proof]):
         call, key = self._passing(node) or (None, 0)
         callee = self._value(call.func) if isinstance(call, ast.Call) else None
         uses = None if is_compiled_function(type(callee)) else self.of(self._proof, callee, key, {})
-        if call is None or uses is None or (given := uses.follow(path, self._level + 1)) is None:
+        return call is not None and uses is not None and self._is_only_updated_by(call, uses, path)
+
+    def _is_only_updated_by(self, call: ast.AST, uses: "_Uses", path: Path) -> bool:
+        if (given := uses.follow(path, self._level + 1)) is None:
             return False
         self._proof.is_guarded |= self._is_guarded(call)
+        self._updating.add(call)
         return all(self._adds(call, each) for each in given)
 
     def _is_gone_through(self, node: ast.AST, item: Path, place: tuple[int, ...] = ()) -> bool:
@@ -231,6 +258,7 @@ class _Uses(Uses[Proof]):
     def _note(self, node: ast.AST, path: Path, method: str, at: Step, operands: list[Any]) -> None:
         proof = self._proof
         proof.updates.add(Update(path, method))
+        self._updating.add(node)
         if not all(map(self._is_new, operands)):
             proof.kept.add((*path, at))
         elif not all(isinstance(each, ast.Constant) for each in operands):

@@ -94,7 +94,8 @@ static PyObject *beside(Hook *hook, PyObject *both) {
 
 static PyObject *target(Hook *hook, PyObject *container) {
     int kind = kind_of(container);
-    return kind < 0 ? NULL : kind & KEEPS_FUTURES ? Py_NewRef(container) : new_target(container);
+    int is_own = kind & KEEPS_FUTURES && !may_be_librarys(container);
+    return kind < 0 ? NULL : is_own ? Py_NewRef(container) : new_target(container);
 }
 
 /* The container's kind is learnt now, and not between the load and the store. */
@@ -164,6 +165,11 @@ static PyObject *holds_stand_ins(PyObject *module, PyObject *item) {
     return holds < 0 ? NULL : PyBool_FromLong(holds);
 }
 
+static PyObject *holds_iterators(PyObject *module, PyObject *item) {
+    int holds = may_hold(item, ITERATOR, CONTAINER, MANY_STEPS);
+    return holds < 0 ? NULL : PyBool_FromLong(holds);
+}
+
 static PyObject *reaches_stand_ins(PyObject *module, PyObject *args) {
     PyObject *item;
     int or_text;
@@ -187,6 +193,10 @@ static PyObject *begin(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+static PyObject *note_trap(PyObject *module, PyObject *unused) {
+    return (has_met_items || !searched) && note_store() < 0 ? NULL : Py_NewRef(Py_None);
+}
+
 static PyObject *watch_addresses(PyObject *module, PyObject *args) {
     return PyArg_ParseTuple(args, "LL", &lowest_address, &end_of_addresses) ? Py_NewRef(Py_None) : NULL;
 }
@@ -195,9 +205,11 @@ static PyMethodDef functions[] = {
     {"watch_addresses", watch_addresses, METH_VARARGS},
     {"forget", forget, METH_O},
     {"holds_stand_ins", holds_stand_ins, METH_O},
+    {"holds_iterators", holds_iterators, METH_O},
     {"reaches_stand_ins", reaches_stand_ins, METH_VARARGS},
     {"has_gate", has_gate, METH_O},
     {"unchecked", unchecked, METH_O},
+    {"note_trap", note_trap, METH_NOARGS},
     {"begin", begin, METH_NOARGS},
     {NULL},
 };
@@ -212,7 +224,7 @@ PyMODINIT_FUNC PyInit__hooks(void) {
     int failed = module == NULL || PyModule_AddType(module, &HookType) < 0 || ADD(FUTURE) ||
                  ADD(TRAP) || ADD(TEXT) || ADD(CONTAINER) || ADD(OBJECT) || ADD(ITERATOR) ||
                  ADD(DEFINITION) || ADD(OTHER) || ADD(KEEPS_FUTURES) || ADD(SEQUENCE) ||
-                 ADD(JOINS) || ADD(ALWAYS) || ADD(EXHAUSTS) || ADD(FOREIGN) ||
+                 ADD(JOINS) || ADD(ALWAYS) || ADD(EXHAUSTS) || ADD(FOREIGN) || ADD(STORES) ||
                  PyModule_AddObjectRef(module, "bare_code", bare_code) < 0;
     for (size_t at = 0; !failed && at < Py_ARRAY_LENGTH(hooks); at++) {
         failed = PyModule_AddObjectRef(module, hooks[at].name, (PyObject *)&hooks[at]) < 0;

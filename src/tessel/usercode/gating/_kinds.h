@@ -23,6 +23,7 @@ enum {
     EXHAUSTS = 1 << 12,
     /* For both: it is an installed library's, and so may keep an array's address. */
     FOREIGN = 1 << 13,
+    STORES = 1 << 14, /* A method that may put its arguments in its list or dict. */
 
     STAND_IN = FUTURE | TRAP,
     ENTERED = CONTAINER | OBJECT,

@@ -127,10 +127,25 @@ static void end_loan(Loan *loan) {
 
 /* Stand-ins inside a library's objects; see `hidden` ------------------------------------------ */
 
+/* Each call gets a glance. What that leaves is searched whole, but only once after each store. */
 #define STEPS_IN_A_GLANCE 4096
 #define GLANCE_DEPTH 12
 
 static Facts of_holders;
+/* The addresses of what has held no stand-in since one was last stored. NULL before the first. */
+static PyObject *searched;
+static int has_met_items; /* Those of an array of objects, which alone can hide a trap. */
+
+typedef struct {
+    int wanted, depth;
+    Py_ssize_t steps;
+    PyObject *unknown; /* A new class. */
+    PyObject *left;    /* A list for the objects that it does not finish, or NULL. */
+} Glance;
+
+static int note_store(void) {
+    return searched ? PySet_Clear(searched) : (searched = PySet_New(NULL)) ? 0 : -1;
+}
 
 /* Go through an array of objects. */
 static int visit_items(PyObject *item, visitproc act, void *argument) {
@@ -140,6 +155,7 @@ static int visit_items(PyObject *item, visitproc act, void *argument) {
         count *= array->shape[axis];
     }
     int found = 0;
+    has_met_items |= count > 0;
     for (Py_ssize_t at = 0; !found && at < count; at++) {
         char *place = array->data;
         for (Py_ssize_t axis = 0, rest = at; axis < array->dimensions; rest /= array->shape[axis++]) {
@@ -152,9 +168,22 @@ static int visit_items(PyObject *item, visitproc act, void *argument) {
     return found;
 }
 
+static int leave_for_later(PyObject *item, Glance *glance) {
+    if (glance->left == NULL) {
+        return 0;
+    }
+    Py_ssize_t before = PySet_GET_SIZE(searched);
+    PyObject *key = PyLong_FromVoidPtr(item);
+    int has_failed = key == NULL || PySet_Add(searched, key) < 0 ||
+                     (PySet_GET_SIZE(searched) > before && PyList_Append(glance->left, item) < 0);
+    Py_XDECREF(key);
+    return has_failed;
+}
+
+/* Return 1 for a stand-in, a new class or an error, and -1 if the steps are used up. */
 static int glance_at(PyObject *item, void *argument) {
-    Search *search = argument;
-    if (--search->steps < 0) {
+    Glance *glance = argument;
+    if (--glance->steps < 0) {
         return -1;
     }
     PyTypeObject *cls = Py_TYPE(item);
@@ -163,47 +192,88 @@ static int glance_at(PyObject *item, void *argument) {
     }
     int role = recall(&of_holders, cls);
     if (role < 0) {
-        search->unknown = Py_NewRef(cls);
+        glance->unknown = Py_NewRef(cls);
     }
-    if (role < 0 || role & search->wanted) {
+    if (role < 0 || role & glance->wanted) {
         return 1;
     }
-    if (!(role & ENTERED) || search->depth == GLANCE_DEPTH) {
+    if (!(role & ENTERED)) {
         return 0;
     }
+    /* A tuple counts as part of its holder, unless that would take too much of the stack. */
+    int is_tuple = cls == &PyTuple_Type;
+    if (glance->depth >= GLANCE_DEPTH << is_tuple) {
+        return leave_for_later(item, glance);
+    }
     /* No one part takes all the steps. */
-    Search inner = {.depth = search->depth + 1, .steps = search->steps - search->steps / 4};
-    search->steps -= inner.steps;
+    Glance inner = {0, glance->depth + 1, glance->steps - glance->steps / 4, NULL, glance->left};
+    glance->steps -= inner.steps;
     int found = 0;
     if (role & OBJECT) {
         inner.wanted = TRAP;
         found = visit_items(item, glance_at, &inner);
     } else if (PyObject_IS_GC(item)) {
-        inner.wanted = cls == &PyList_Type || cls == &PyDict_Type ? FUTURE : 0;
+        int is_plain = cls == &PyList_Type || cls == &PyDict_Type;
+        inner.wanted = is_plain ? FUTURE : is_tuple ? glance->wanted & FUTURE : 0;
         found = cls->tp_traverse(item, glance_at, &inner);
     }
-    search->steps += Py_MAX(inner.steps, 0);
-    search->unknown = inner.unknown;
-    return found > 0;
+    glance->steps += Py_MAX(inner.steps, 0);
+    glance->unknown = inner.unknown;
+    return found < 0 ? leave_for_later(item, glance) : found;
 }
 
-static int sync_hidden(PyObject *item) {
-    item = PyMethod_Check(item) ? PyMethod_GET_SELF(item) : item;
-    while (has_begun && Py_IsInitialized()) {
-        Search search = {.steps = STEPS_IN_A_GLANCE};
-        int found = glance_at(item, &search);
-        if (search.unknown == NULL) {
-            PyObject *done = found ? ask_gate("sync_hidden", &item, 1) : Py_NewRef(Py_None);
-            Py_XDECREF(done);
-            return done ? 0 : -1;
+/* Return whether a glance sees a stand-in, or -1. */
+static int sees_stand_in(PyObject *item, Glance start) {
+    for (;;) {
+        Glance glance = start;
+        int found = glance_at(item, &glance);
+        if (glance.unknown == NULL) {
+            return PyErr_Occurred() ? -1 : found;
         }
-        int role = learn(&of_holders, search.unknown, "of_holder", search.unknown);
-        Py_DECREF(search.unknown);
+        int role = learn(&of_holders, glance.unknown, "of_holder", glance.unknown);
+        Py_DECREF(glance.unknown);
         if (role < 0) {
             return -1;
         }
     }
-    return 0;
+}
+
+static int sync_hidden(PyObject *item) {
+    if (!has_begun || !Py_IsInitialized()) {
+        return 0;
+    }
+    item = PyMethod_Check(item) ? PyMethod_GET_SELF(item) : item;
+    PyObject *left = searched ? PyList_New(0) : NULL;
+    int found = sees_stand_in(item, (Glance){.steps = STEPS_IN_A_GLANCE, .left = left});
+    for (Py_ssize_t at = 0; !found && left && at < PyList_GET_SIZE(left); at++) {
+        Glance one_level = {.depth = GLANCE_DEPTH - 1, .steps = PY_SSIZE_T_MAX, .left = left};
+        found = sees_stand_in(PyList_GET_ITEM(left, at), one_level);
+    }
+    Py_XDECREF(left);
+    if (found == 0) {
+        return 0;
+    }
+    PyObject *done = note_store() < 0 || found < 0 ? NULL : ask_gate("sync_hidden", &item, 1);
+    Py_XDECREF(done);
+    return done ? 0 : -1;
+}
+
+static inline int may_be_librarys(PyObject *container) {
+    return has_begun && (PyList_CheckExact(container) || PyDict_CheckExact(container));
+}
+
+/* One that holds a future already is in nothing that has been searched. Nor is one that only a
+ * variable has. `own` is the number of references that the store itself surely has, 0 or 1. */
+static int before_storing(PyObject *container, PyObject *item, int own) {
+    int is_asked = may_be_librarys(container) && Py_IsInitialized();
+    int holds = is_asked ? may_hold(item, FUTURE | ITERATOR, CONTAINER, STEPS_IN_A_GLANCE) : 0;
+    int had_one = holds > 0 ? sees_stand_in(container, (Glance){.steps = 64}) : 1;
+    if (!had_one && searched && PySet_GET_SIZE(searched) && Py_REFCNT(container) == own + 1) {
+        PyObject *answer = ask_gate("is_variable", &container, 1);
+        had_one = answer ? answer == Py_True : -1;
+        Py_XDECREF(answer);
+    }
+    return holds < 0 || had_one < 0 ? -1 : had_one ? 0 : note_store();
 }
 
 /* Operators ---------------------------------------------------------------------------------- */
@@ -226,7 +296,7 @@ static inline int operands_need_gate(PyObject *left, PyObject *right, int joins)
 }
 
 static PyObject *right_operand(PyObject *left, PyObject *right) {
-    int needs = operands_need_gate(left, right, JOINS);
+    int needs = before_storing(left, right, 0) < 0 ? -1 : operands_need_gate(left, right, JOINS);
     return needs < 0 ? NULL
            : needs   ? ask_gate("beside", (PyObject *[]){left, right}, 2)
                      : Py_NewRef(right);
@@ -260,7 +330,7 @@ static PyObject *load_attribute(Target *self, PyObject *name) {
 }
 
 static int store(Target *self, PyObject *key, PyObject *item, objobjargproc put, const char *slow) {
-    int kind = kind_of(self->container);
+    int kind = before_storing(self->container, item, 1) < 0 ? -1 : kind_of(self->container);
     int holds = kind < 0               ? -1
                 : kind & KEEPS_FUTURES ? 0
                                        : may_hold(item, STAND_IN, ENTERED, MANY_STEPS);
@@ -383,6 +453,8 @@ static PyTypeObject ItemsType = {
 static int manner_of(PyObject *function) {
     const void *key;
     int at_least = 0;
+    PyObject *self = PyCFunction_Check(function) ? PyCFunction_GET_SELF(function) : NULL;
+    int at_most = self && may_be_librarys(self) ? ~0 : ~STORES;
     while (PyMethod_Check(function)) {
         function = PyMethod_GET_FUNCTION(function);
     }
@@ -419,7 +491,7 @@ static int manner_of(PyObject *function) {
     if (manner < 0 && at_least >= 0) {
         manner = learn(&of_callables, key, "of_callable", function);
     }
-    return manner < 0 ? -1 : manner | at_least;
+    return manner < 0 ? -1 : (manner & at_most) | at_least;
 }
 
 typedef struct {
@@ -469,6 +541,11 @@ static PyObject *call_prepared(PyObject *function, PyObject *const *args, Py_ssi
 static PyObject *call_checked(Call *self, PyObject *const *args, size_t flags, PyObject *names) {
     Py_ssize_t count = PyVectorcall_NARGS(flags);
     Py_ssize_t all = count + (names ? PyTuple_GET_SIZE(names) : 0);
+    for (Py_ssize_t at = 0; self->manner & STORES && at < all; at++) {
+        if (before_storing(PyCFunction_GET_SELF(self->function), args[at], 1) < 0) {
+            return NULL;
+        }
+    }
     PyObject *changed[4];
     Items *items = NULL;
     int kind = self->manner & EXHAUSTS && count && all <= 4 ? kind_of(args[0]) : 0;
@@ -489,7 +566,8 @@ static PyObject *call_checked(Call *self, PyObject *const *args, size_t flags, P
         changed[0] = (PyObject *)items;
         flags = count;
     }
-    int needs = Py_IsInitialized() ? needs_gate(self->manner, args, all) : 0;
+    int is_asked = Py_IsInitialized() && self->manner != STORES;
+    int needs = is_asked ? needs_gate(self->manner, args, all) : 0;
     for (Py_ssize_t at = -1; self->manner & FOREIGN && needs >= 0 && at < all; at++) {
         needs = sync_hidden(at < 0 ? self->function : args[at]) < 0 ? -1 : needs;
     }

@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, Any
 
 from tessel.client.future import Future, is_settled
 from tessel.client.future import value_of as known
-from tessel.cpython import native
+from tessel.cpython import _stack, native
 from tessel.script import applying, engine, exhausting
 from tessel.script.lifting.path_table import ROWS
 from tessel.script.lifting.paths import WAIT
@@ -64,6 +64,7 @@ def watch(files: "Files") -> None:
 def open_for(waiter: "Waiter") -> None:
     global _waiter
     _waiter = waiter
+    waiter.objects.on_trap = _hooks.note_trap
 
 
 def value(item: Any) -> Any:
@@ -180,6 +181,12 @@ def sync_hidden(item: Any) -> None:
         deep(holder)
 
 
+def is_variable(item: Any) -> bool:
+    """Say whether a local or a global of the user's running code has this very object."""
+    frame = sys._getframe(1)
+    return _stack.has_local(frame, item) or id(item) in map(id, [*frame.f_globals.values()])
+
+
 def prepare(function: Any, values: tuple[Any, ...], names: tuple[str, ...] | None) -> Call:
     """Return the call to make in place of this one. The last values are those of `names`."""
     caller = sys._getframe(1)
@@ -269,20 +276,36 @@ def _checked_values(function: Any, values: tuple[Any, ...]) -> tuple[Any, ...]:
 
 def _lend(item: Any) -> Any:
     """See that an iterator gives a library values, and keep it the same object if that can be."""
-    may_give_futures, unvisited, seen = False, [item], set[int]()
-    while unvisited and id(type(item)) in kinds.ITERATORS and len(seen) < _NESTED_ITERATORS:
-        part = unvisited.pop()
-        if type(part) is types.GeneratorType:
-            _lent.add(part)
-        elif id(part) in seen:
-            continue
-        elif id(type(part)) in kinds.ITERATORS or type(part) is tuple:
-            seen.add(id(part))
-            unvisited += (inside := gc.get_referents(part))
-            may_give_futures |= type(part) in _CALLING and any(map(_may_call_tasks, inside))
-        else:
-            may_give_futures |= holds_stand_ins(part)
-    return map(deep, item) if may_give_futures else item
+    if id(type(item)) not in kinds.ITERATORS:
+        return item
+    may_give_futures, level, seen = False, [item], set[int]()
+    for _ in range(_NESTED_ITERATORS):
+        below = []
+        for part in level:
+            if type(part) is types.GeneratorType:
+                _lent.add(part)
+            elif id(part) in seen:
+                continue
+            elif id(type(part)) in kinds.ITERATORS or _has_iterators(part):
+                seen.add(id(part))
+                below += (inside := gc.get_referents(part))
+                may_give_futures |= type(part) in _CALLING and any(map(_may_call_tasks, inside))
+            else:
+                may_give_futures |= holds_stand_ins(_filled(part) if type(part) is tuple else part)
+        if not (level := below):
+            break
+    return map(_lend, map(deep, item)) if may_give_futures or level else item
+
+
+def _has_iterators(item: Any) -> bool:
+    if type(item) is tuple and not kinds.ITERATORS.isdisjoint(map(id, map(type, _filled(item)))):
+        return True
+    return type(item) in (list, tuple) and _hooks.holds_iterators(item)
+
+
+def _filled(own: tuple[Any, ...]) -> list[Any]:
+    """An iterator's own tuple may have empty slots, as an empty `product`'s has. Never read one."""
+    return gc.get_referents(own)
 
 
 def _may_call_tasks(item: Any) -> bool:

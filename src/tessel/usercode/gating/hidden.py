@@ -1,7 +1,7 @@
 """Stand-ins in a library's own lists and dicts, as after `graph.edges[a, b]["flow"] = f(a)`.
 
 The gate cannot tell such a container from the script's own. So before a call of a library, `_hooks`
-glances into its objects, and if it sees a future in one, all that that object holds is synced.
+searches its objects, and if it sees a future in one, all that that object holds is synced.
 """
 
 import gc
@@ -28,10 +28,17 @@ def holders(root: Any) -> Iterator[Any]:
             yield [each for each in inside if type(each) in native.real_types]
         elif _may_hide[cls] and not (cls is dict and NAME in item):
             inside = gc.get_referents(item)
-            if cls in (list, dict) and Future in map(type, inside):
+            if cls in (list, dict) and _has_future(inside):
                 yield item
         else:
             continue
         new = {id(each): each for each in inside if id(each) not in seen}
         seen.update(new)
         found += new.values()
+
+
+def _has_future(items: list[Any]) -> bool:
+    """One in a tuple counts."""
+    while items and Future not in map(type, items):
+        items = gc.get_referents(*{id(e): e for e in items if type(e) is tuple}.values())
+    return bool(items)

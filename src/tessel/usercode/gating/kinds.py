@@ -39,6 +39,7 @@ from tessel.usercode.gating._hooks import (
     OBJECT,
     OTHER,
     SEQUENCE,
+    STORES,
     TEXT,
     TRAP,
 )
@@ -78,6 +79,8 @@ SHALLOW: dict[int, slice] = dict.fromkeys(
 EXACTING = frozenset(map(id, (type, vars, super, heapq.heappush, heapq.heappop)))
 #: These take all of an iterator before they do anything that a script could see.
 _EXHAUSTING = frozenset(map(id, (sum, min, max, sorted, math.fsum, math.prod)))
+
+_STORING = {"append", "extend", "insert", "update", "setdefault"}
 
 _MANNERS = dict.fromkeys(map(id, _PLUMBING), 0)
 _MANNERS |= dict.fromkeys(SHALLOW, FUTURE) | dict.fromkeys(EXACTING, _STAND_IN)
@@ -163,7 +166,7 @@ def of_callable(function: Any) -> int:
         if issubclass(type(owner), set) and name in ("add", "discard"):
             return FUTURE | CONTAINER  # A later swap for the value would change the set's order.
         if _is_plain_method(name, type(owner)):
-            return 0
+            return STORES if name in _STORING else 0
         if id(function) in _EXHAUSTING or (name == "join" and type(owner) in (str, bytes)):
             return _LIBRARY | EXHAUSTS
     elif cls is not _FUNCTION and keeps_futures(function):

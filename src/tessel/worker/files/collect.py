@@ -12,7 +12,8 @@ from tessel.store.recipes import BLOCK_BYTES
 from tessel.trees import tree
 from tessel.trees.census import Changes
 from tessel.trees.tree import DIRECTORY, PERMISSIONS_SHIFT, READ, REPLACES, WRITE, Packed, Tree
-from tessel.values import handles
+from tessel.values import errors, handles
+from tessel.values.uses import name_of
 from tessel.worker import rooting
 from tessel.worker.files import inodes, linking, mentions, order, patching
 from tessel.worker.files.catalog import Catalog
@@ -143,10 +144,8 @@ class Collector:
                 os.unlink(private)
                 return None
         tree.remove(private)
-        return (
-            f"the task removed or replaced the link {link}; remove it in the script first, or "
-            "pass its folder as a ReadWriteDir"
-        )
+        fix = "remove it in the script first, or pass its folder as a ReadWriteDir"
+        return str(errors.unsent(f"the task removed or replaced the link {link}; {fix}"))
 
     def _check(self, use: Use) -> str | None:
         """Say what is wrong if the task changed a path that it may only read."""
@@ -210,6 +209,8 @@ class Collector:
         is_stored = failed or version not in self._unstored
         try:
             replaced = use.pins.remove() if use.pins else set()
+            for new, old in use.pins.sources.items() if use.pins else ():
+                self._notes.append(("renamed", (name_of(use.real + new), name_of(use.real + old))))
             changes = catalog.review(path, thoroughly=is_stored or self._is_open)
             items, stamper = catalog.census.items, catalog.stamper
             assert stamper
@@ -316,10 +317,8 @@ class Collector:
             self._note_names(use, version, changes, overlaid)
         stamp = use.catalog.stamps.get("", tree.FRESH) if use.twin else tree.FRESH
         if use.twin and len(items) == 1 and stamp.is_fresh and not stamp.is_replaced:
-            return (
-                f"the task changed {use.spelling}, which an earlier task linked to {use.twin}; "
-                "call tessel.sync on their folder first"
-            )
+            deed = f"the task changed {use.spelling}, which an earlier task linked to {use.twin}"
+            return str(errors.unsent(f"{deed}; call tessel.sync on their folder first"))
         if use.mode & READ or (items and not is_appended):
             return None
         deed = "appended to" if is_appended else "did not write"

@@ -9,7 +9,8 @@ from stat import S_IMODE, S_ISDIR, S_ISLNK, S_ISREG
 from typing import NamedTuple
 
 from tessel.trees import tree
-from tessel.trees.sights import Shape
+from tessel.trees.sights import Shape, status_of
+from tessel.values import errors
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.stamps import given_owner
 from tessel.worker.files.table import (
@@ -23,6 +24,7 @@ from tessel.worker.files.table import (
     MODE_SET,
     NO_FOLDER,
     NOTHING,
+    ONLY_READ,
     REMOVED,
     RETAINED,
     UNLINKED,
@@ -68,7 +70,7 @@ class Change(NamedTuple):
     #: For a file that an earlier task left open: where this task's addition starts.
     appended_from: int | None = None
     found_mode: int | None = None  #: See `uses.Write`.
-    owner: tuple[int, int] | None = None  #: See `tree.Stamp`.
+    owner: tree.Owner | None = None
     is_dated: bool = False  #: Whether the task has set a folder's time.
     old: Found | None = None  #: The file that was there, if the task has changed that in place.
     mode: int | None = None  #: The permissions that the task has set for a folder.
@@ -97,6 +99,11 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
     declared = [path for path, entry in entries.items() if entry.flags & DECLARED]
     above = frozenset().union(*map(with_parents, declared))
     removed = {path for path, entry in entries.items() if entry.flags & REMOVED}
+    if pruned := _in_own_folders(removed, view, entries, left.keys() - above):
+        removed -= pruned
+        entries = {
+            p: e for p, e in entries.items() if p in left or pruned.isdisjoint(with_parents(p))
+        }
     own = {path for path in removed if not entries[path].found and path not in view.mirror.folders}
     temporary = {path for path in own if entries[path].flags & How.CLAIMED and path not in left}
     drawn = set(view.table.paths_with(CONTENT) if temporary else ())
@@ -112,6 +119,12 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
             how = How(0) if path in drawn and not how & How.LISTED else How.CLAIMED
         if how and not is_inside(path, temporary):
             reads.append(Read(path, how, found, bool(flags & RETAINED)))
+    for path in (each for each in removed - own if entries[each].flags & How.APPENDED):
+        if (status := status_of(path)) and S_ISREG(status.st_mode) and status.st_nlink > 1:
+            errors.unsent(
+                f"the task added to {path}, which has a hard link, and removed that name. Remove it"
+                " in the script"
+            )
     gone = sorted(path for path in removed - own if not is_inside(path, removed))
     changes = [Change(path, Kind.REMOVED) for path in gone]
     modes = view.table.counts_of(MODE_SET)
@@ -120,7 +133,9 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
             is_laid = path in view.mirror.folders and os.path.isdir(view.root + path)
             if is_laid or path in modes:
                 changes.append(Change(path, Kind.CHANGED_FOLDER, view.root + path))
-    changes += _made(view, entries, left, above)
+    outputs = (path for path in declared if not entries[path].flags & ONLY_READ)
+    made = {path for path in above & entries.keys() if entries[path].flags & WRITTEN}
+    changes += _made(view, entries, left, above - made.difference(*map(with_parents, outputs)))
     for at, (path, kind, private, *_) in enumerate(changes):
         if path in modes and kind in (Kind.FOLDER, Kind.CHANGED_FOLDER):
             mode = S_IMODE(os.lstat(private).st_mode) if kind is Kind.FOLDER else modes[path]
@@ -133,12 +148,29 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
         for at, (path, kind, *_) in enumerate(changes):
             if kind is Kind.FILE and (source := sources.get(originals.get(left[path].st_ino, 0))):
                 changes[at] = changes[at]._replace(moved_from=source)
+        moved = {sources[inode] for inode in originals.values() if inode in sources}
+        for path in moved.difference(change.moved_from for change in changes):
+            if (status := status_of(path)) and status.st_nlink > 1:
+                errors.unsent(
+                    f"the task renamed {path}, which has a hard link, to a declared path. Rename"
+                    " it in the script"
+                )
     met = {
         path: _MET.get(kinds, Shape.UNSTEADY)
         for path, entry in entries.items()
         if (kinds := entry.flags & (FOLDER | NOTHING | NO_FOLDER))
     }
     return Footprint(reads, changes, met)
+
+
+def _in_own_folders(
+    paths: set[str], view: View, entries: dict[str, Entry], left: set[str]
+) -> set[str]:
+    """Return those below a folder whose name the task needed free. The disk had nothing there."""
+    new = {path for path in left & entries.keys() if paths and not entries[path].found}
+    own = {path for path in new if entries[path].flags & How.CLAIMED} - view.mirror.folders
+    own.difference_update(view.table.paths_with(CONTENT) if own else ())
+    return {path for path in paths if is_inside(path, own)}
 
 
 def _is_bytecode(path: str) -> bool:
@@ -154,7 +186,7 @@ def _made(
     for path, status in left.items():
         entry, private = entries.get(path, _UNSEEN), view.root + path
         is_moved_in = os.path.dirname(path) in new_folders
-        owner = usual and given_owner(status, usual)
+        owner = usual and given_owner(private, status, usual)
         if S_ISDIR(status.st_mode):
             is_known = path in view.mirror.folders or entry.flags & FOLDER or os.path.isdir(path)
             if entry.flags & WRITTEN or is_moved_in or not is_known:

@@ -7,6 +7,7 @@ That holds back the call's results, so it is spared one that only made sure of t
 """
 
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import takewhile
 from pathlib import PurePath
 
 from tessel.protocol.work import FOLDERS_FOUND
@@ -19,21 +20,29 @@ _ENSURED, _QUESTIONED = "xq"  # Events: a folder was made if missing, or was use
 
 
 class NewFolders:
-    def __init__(self, description: bytes, outputs: list[str], given: Mapping[str, bool]) -> None:
-        """`given` says whether some are there, for a call that runs again."""
+    def __init__(self, description: bytes, paths: list[str], given: Mapping[str, bool]) -> None:
+        """`paths` has the outputs', and then each input's.
+
+        `given` says whether some folders are there, for a call that runs again.
+        """
         self.missing: set[str] = set()
-        #: By output in a pending folder: those above it that only that one's version can have.
+        #: By path in a pending folder: those above it that only that one's version can have.
         self.covered: dict[str, list[str]] = {}
         self._beliefs: dict[str, bool] = {}
         self._given, self._folders = given, set[str]()
         found = FOLDERS_FOUND.search(description)
         for row in found[2].split() if found else ():
             at, count, lacking = map(int, row.split(b":"))
-            above = [str(each) for each in PurePath(outputs[at]).parents]
+            above = [str(each) for each in PurePath(paths[at]).parents]
             if lacking:
                 self._add(above[:lacking], count)
             else:
-                self.covered[outputs[at]] = above[:count]
+                self.covered[paths[at]] = [*takewhile(lambda e: not given.get(e), above[:count])]
+
+    def lacks(self, folder: str) -> None:
+        """A pending folder's version does. An earlier task may have made it all the same."""
+        self._beliefs[folder] = False
+        self._folders.add(folder)
 
     def begin(self, found: list[str], table: Table) -> None:
         """`found` has the inputs whose folders are sure to be there."""

@@ -13,6 +13,7 @@ from threading import get_ident
 from types import FrameType
 
 from tessel.intercept.preload import LIBRARY
+from tessel.values.own_errors import watching
 from tessel.worker.files.table import CONTENT, FIRST_READ, LISTED_WHOLE, MISSED, Table
 
 _PACKAGE = __name__.partition(".")[0]
@@ -34,7 +35,12 @@ def listen(
     readers: set[int] = set()  # Threads that are in `on_read`.
 
     def answer(event: str, path: bytes) -> bool:
-        if (frame := sys._getframe().f_back) is None or (thread := get_ident()) in readers:
+        with watching:
+            return answer_for(sys._getframe().f_back, event, path)
+        return False
+
+    def answer_for(frame: FrameType | None, event: str, path: bytes) -> bool:
+        if frame is None or (thread := get_ident()) in readers:
             return False
         if event == LISTED_WHOLE:
             return on_listing(os.fsdecode(path), frame)

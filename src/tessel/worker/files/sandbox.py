@@ -17,7 +17,16 @@ from tessel.values.codec import Encoding
 from tessel.values.untracked import is_untracked
 from tessel.values.uses import Read, Shown, name_of
 from tessel.worker import rooting
-from tessel.worker.files import footprint, inodes, last_lines, logins, mentions, stand_ins, untraced
+from tessel.worker.files import (
+    footprint,
+    inodes,
+    last_lines,
+    logins,
+    mentions,
+    peeks,
+    stand_ins,
+    untraced,
+)
 from tessel.worker.files.collect import Collector, Notes
 from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
 from tessel.worker.files.footprint import How, Kind
@@ -144,9 +153,10 @@ class Sandbox:
                     layout.dating.settled[call.ticket - each.back, -each.later] = each.time_ns
                 elif each.back is not None:
                     layout.dating.anchors.add((call.ticket - each.back, each.time_ns))
-            outputs = [use.real for use in layout.uses if use.mode & tree.WRITE]
+            paths = [use.real for use in layout.uses if use.mode & tree.WRITE]
+            paths += (use.real for use in layout.uses for _ in use.sources)
             try:
-                layout.make(new := NewFolders(description, outputs, given))
+                layout.make(new := NewFolders(description, paths, given))
             except OSError as error:
                 raise self._blame(error) from None
         self._layout, self.has_scratch = layout, layout.has_scratch
@@ -185,7 +195,7 @@ class Sandbox:
                 self._logs = last_lines.of_newest(self.view.root, began)
             state = self._table.state[0]
             os.stat(self.view.root)
-            self.view.canary.check()
+            self.undeclared.add_reads(self.view.canary.check())
             self._disk.check(failed=failed)
             if state & HAS_UNTRACED and (fault := untraced.find_fault(self._table, self.view.root)):
                 errors.raised.append(fault)  # It stands for whatever else the task has raised.
@@ -301,6 +311,8 @@ class Sandbox:
             inputs = (use.real for use in declared if use.mode & tree.READ)
             unlike = (path for path in inputs if untraced.is_unlike_disk(path, self.view.root))
             self._notes += (("server", path) for path in islice(unlike, 1))
+        if statuses.has_asked():
+            self._hear_of_peeks(entries)
         if statuses.exact or (entries and statuses.shown):
             self._note_times(call, entries)
         if entries and statuses.has_asked():
@@ -351,15 +363,32 @@ class Sandbox:
         self.undeclared.add_reads([Read(names[0], UNSTEADY, twins=names) for names in twins])
         self.undeclared.add_reads(logins.reads(self._table) if state & NOTED else [])
         self.undeclared.note_programs()
-        return faults + self.undeclared.take_faults()
+        return faults
+
+    def _hear_of_peeks(self, entries: dict[str, Entry]) -> None:
+        statuses, exact = self.view.statuses, peeks.exact(self._table)
+        written = {path for path, entry in entries.items() if entry.flags & WRITTEN}
+        if not (paths := exact | peeks.compared(self._table, written)):
+            return
+        files = {
+            path: (found.inode, found.mtime_ns) for path, (_, found) in entries.items() if found
+        }
+        for use in self._layout.uses if self._layout else ():
+            files |= {use.real + name: (i[5], i[3]) for name, i in use.catalog.census.items.items()}
+        for path in paths & files.keys():
+            inode, when = files[path]
+            when = statuses.shown.setdefault((inode, False), statuses.finer.get(inode, when))
+            if path in exact:
+                statuses.exact.add(when)
 
     def _note_times(self, call: Call, entries: dict[str, Entry]) -> None:
         """Only the script knows a pending file's time, and where an undeclared file's belongs."""
         shown, exact, times = self.view.statuses.shown.copy(), self.view.statuses.exact, []
         for path, (flags, found) in entries.items():
-            is_read = found and S_ISREG(found.mode) and not flags & (DECLARED | WRITTEN)
+            is_read = found and S_ISREG(found.mode) and not flags & DECLARED
             for key in ((found.inode, False), (found.inode, True)) if found and is_read else ():
-                if key in shown and not is_untracked(path):
+                is_own = flags & WRITTEN and found and shown.get(key) != found.mtime_ns
+                if key in shown and not (is_own or is_untracked(path)):
                     one = Shown(shown.pop(key), name_of(path), is_change=key[1])
                     if one.time_ns in exact and self.undeclared.given.at(path):
                         one.exact_at = one.name

@@ -7,6 +7,7 @@ copies depend on clocks. So the ledger has a note of those, which a later attemp
 import os
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from stat import S_ISDIR, S_ISREG
 
 from tessel.system.holes import Holes
@@ -21,11 +22,15 @@ When = tuple[int | None, int, int] | tuple[int | None, int, int, int, int]
 NOW: When = None, 0, 0
 
 
-def given_owner(status: os.stat_result, usual: os.stat_result) -> tuple[int, int] | None:
-    """Return a file's user and group, with -1 for what is as `usual`, unless both are."""
+def given_owner(path: str, status: os.stat_result, usual: os.stat_result) -> tree.Owner | None:
+    """Return None if a file's user and group are as `usual`, and it has no extended attributes."""
     user = -1 if status.st_uid == usual.st_uid else status.st_uid
     group = -1 if status.st_gid == usual.st_gid else status.st_gid
-    return None if user == group == -1 else (user, group)
+    attributes = []
+    with suppress(OSError):  # The node's disk keeps none.
+        names = sorted(os.listxattr(path, follow_symlinks=False))
+        attributes = [(each, os.getxattr(path, each)) for each in names if each.startswith("user.")]
+    return None if user == group == -1 and not attributes else (user, group, *attributes)
 
 
 def is_own_time(when: int, status_ns: int, began_ns: int) -> bool:
@@ -63,7 +68,9 @@ class Stamper:
 
     def take_owners(self, path: str, usual: os.stat_result) -> None:
         """After `take`, if the call has changed any. New files get those of `usual`."""
-        pairs = ((name, given_owner(status, usual)) for name, status in tree.walk(path))
+        pairs = (
+            (name, given_owner(path + name, status, usual)) for name, status in tree.walk(path)
+        )
         old, self._owners = self._owners, {name: owner for name, owner in pairs if owner}
         self._altered.update(name for name, _ in old.items() ^ self._owners.items())
 
@@ -117,15 +124,17 @@ class Pins:
 
     def __init__(self, path: str, names: list[str], places: Iterator[str]) -> None:
         self._path, self._pins = path, dict(zip(names, places, strict=False))
+        self.sources: dict[str, str] = {}  #: After `remove`: renamed files' old names, by the new.
         for name, pin in self._pins.items():
             os.link(path + name, pin)
 
     def remove(self) -> set[str]:
         """Return the names that no longer lead to the same files."""
         now = {name: status.st_ino for name, status in tree.walk(self._path)} if self._pins else {}
-        replaced = {
-            name for name, pin in self._pins.items() if now.get(name) != os.stat(pin).st_ino
-        }
+        then = {name: os.stat(pin).st_ino for name, pin in self._pins.items()}
+        replaced = {name for name, inode in then.items() if now.get(name) != inode}
+        moved = {then[name]: name for name in sorted(replaced)}
+        self.sources = {name: moved[inode] for name, inode in now.items() if inode in moved}
         while self._pins:
             os.unlink(self._pins.popitem()[1])
         return replaced

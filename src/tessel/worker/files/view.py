@@ -41,7 +41,7 @@ class View:
         self.statuses = Statuses(self.table)
         self.has_folders = False  #: Whether the mirror still has those of an earlier call.
         self.given: dict[str, tree.Signature] = {}  #: The files and links that `lay` has put.
-        self._chosen = {os.path.dirname(folder): DIRECT}
+        self._chosen = {os.path.dirname(folder): EXEMPT | DIRECT}
         self._start = ""
         self._temporary: tuple[str, ...] = ()
         self._private_directory: set[str] = set()  # The working directory, if it is not the disk's.
@@ -139,7 +139,7 @@ class View:
             with self.table:
                 spellings = folder, os.path.normpath(folder), os.path.realpath(folder)
             for spelling in spellings:
-                self._choose(spelling, DIRECT)
+                self._choose(spelling, EXEMPT | DIRECT)
 
     def clear(self) -> None:
         """End a call."""

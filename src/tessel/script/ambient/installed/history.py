@@ -5,6 +5,7 @@ import functools
 import itertools
 import operator
 import threading
+from collections import Counter
 from collections.abc import Callable
 from types import CodeType
 from typing import Any
@@ -58,6 +59,7 @@ lent: list[tuple[Step, Callable[[], bool]]] = []
 needs_a_look: list[None] = []
 blocks: list[Block] = []
 last_calls: dict[int, int] = {}  #: Tickets, by site.
+counts = Counter[int]()  #: Of calls, by site.
 _takers: dict[int, tuple[Step, threading.Thread]] = {}  # By the id of the step.
 
 

@@ -10,7 +10,6 @@ from tessel.script.ambient.installed import lending
 from tessel.usercode.gating import loader, sources
 from tessel.values import codec, compare, finalizers, quantities, tensors, wrapped
 from tessel.values.encoder import Encoder
-from tessel.values.errors import CannotTravel
 
 #: It gets all that a call carries, before that runs in the script. What it returns says, given the
 #: result, whether copies would have done.
@@ -100,7 +99,8 @@ def _try_reading(_: Any) -> Callable[[Any], bool]:
     """An object that fills a cache does so in the first call, and one that counts in each."""
     copies = []
     for value in _imported_objects():
-        with contextlib.suppress(CannotTravel), finalizers.sparing():
+        # A worker that cannot load it either says so, and the call then stays in the script.
+        with contextlib.suppress(Exception), finalizers.sparing():
             copies.append((codec.decode(b"".join(codec.Encoding([value]).pieces()))[0], value))
     return lambda _: all(compare.difference(*pair) is None for pair in copies)
 

@@ -1,0 +1,10 @@
+# A copy whose name needs quotes begins a new job on half-updated files
+
+- **Found by** a model-run tester. 0.4.0 has it too.
+- **Showed:** After `cp -a run "run (copy)"` of a stopped job, the same command there updated a file twice, with status 0.
+- **Cause:** The folder is cut out of a title that is already quoted. So the log is named `job.py` in one folder, and `'job.py'` in the other.
+- **Tried, and taken out:** Shortening each word and quoting it again, unless a log is open under the older name. That mended the case. But a
+  tester found two new bugs. `tessel discard` failed if such a folder had gone. And a `cp -r` copy of a job that 0.4.0 had stopped, which has no flag,
+  was no longer known. Every search for a log would need both names.
+- **Test:** The bug is open, as `copy_with_space_in_name_updates_twice`. Those two are `discarded_job_is_not_undone_if_its_name_had_quotes.sh`, in
+  `tests/resume/cases`, and a script that was run by hand against 0.4.0.

@@ -1,0 +1,8 @@
+# A second go found folders with new times
+
+- **Found by** a model-run tester.
+- **Showed:** A script that printed a folder's time, and then made a file there, printed the first go's time of making it.
+- **Cause:** The undo does not log folders' times.
+- **Fix:** The record that a path was asked about holds its time. A later go gives that back to each folder that the last changed, unless a stranger has changed something in it.
+- **Not done:** A resume, which may come days later and after others' removals, does not do so: `resume_finds_newer_folder`. Nor is a time restored that only tasks asked for.
+- **Test:** `test_folders_have_the_times_that_the_first_go_was_told`, in `tests/script/test_going_again.py`.
