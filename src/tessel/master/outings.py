@@ -9,7 +9,6 @@ from tessel.protocol.outings import Confine, Confined
 
 class Outings:
     def __init__(self, tell: Callable[[Message], None]) -> None:
-        self.employed: set[Host] = set()  #: Those that have been sent a task.
         self._tell = tell
         self._unheard: set[Host] = set()
         self._has_effects = self.is_asked = False
