@@ -1,13 +1,17 @@
 """Finding a job's store again, and stopping when it cannot be found."""
 
+import os
 import shutil
 import subprocess
 import tempfile
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from tessel.system.removal import remove
+from tessel.undo import machines, watcher
+from tessel.undo.jobs import Index
 from tests.undo.test_strangers import CONVERT
 
 #: A stand-in for NFS, which may have no times of birth, attributes, leases or locks.
@@ -162,6 +166,25 @@ def test_a_folder_may_be_renamed_before_its_run_is_sealed(project):
     project.stop()
     (project.runs()[0] / "seal").unlink()
     project.work = project.work.rename(project.top / "renamed")
+    project.run()
+    assert project.read("tas") == "27"
+
+
+def test_a_folder_may_be_renamed_while_its_run_is_being_sealed(project, monkeypatch):
+    project.write(CONVERT, tas="300")
+    project.stop()
+    (seal := project.runs()[0] / "seal").unlink()
+
+    def rename_and_identify(folder):  # The watcher's last look at the folder, before it saves.
+        project.work = project.work.rename(project.top / "renamed")
+        return machines.identity_of(folder)
+
+    stand_in = SimpleNamespace(is_same=machines.is_same, identity_of=rename_and_identify)
+    monkeypatch.setattr(watcher, "machines", stand_in)
+    directory = os.open(project.work, os.O_PATH)
+    watcher._seal(Index.load(str(store_of(project))).logged()[0], f"/proc/self/fd/{directory}")
+    os.close(directory)
+    assert seal.exists()
     project.run()
     assert project.read("tas") == "27"
 
