@@ -18,20 +18,32 @@ def current_pages():
         f"\n## {kind}\n\n{''.join(map(_item, group))}" for kind, group in groups.items() if group
     )
     parts = {
-        "README.md": "".join(_folded(kind, group) for kind, group in groups.items()),
+        "README.md": _counts(groups) + _losses(groups[KINDS[0]]),
         "docs/known-issues.md": lists,
     }
     return {ROOT / page: _filled(ROOT / page, part) for page, part in parts.items()}
 
 
-def _folded(kind, group):
-    items = "".join(f"- {_first_sentence(entry)} {_link(entry, '')}\n" for entry in group)
-    return f"\n<details><summary>{kind}: {len(group)}</summary>\n\n{items}\n</details>\n"
+def _counts(groups):
+    rows = (
+        f"| [{kind}](docs/known-issues.md#{_anchor(kind)}) | {len(group)} |\n"
+        for kind, group in groups.items()
+        if group
+    )
+    return f"\n| Kind | Open |\n| --- | --- |\n{''.join(rows)}"
 
 
-def _first_sentence(entry):
-    without_links = re.sub(r"\[([^][]*)\]\([\w-]+\.md[^)]*\)", r"\1", entry.text)
-    return re.split(r"(?<=\.) ", without_links)[0]
+def _anchor(title):
+    return title.lower().replace(",", "").replace(" ", "-")
+
+
+def _losses(group):
+    items = "".join(f"- {_without_links(entry.text)} {_link(entry, '')}\n" for entry in group)
+    return f"\n<details><summary>The ways to lose data</summary>\n\n{items}\n</details>\n"
+
+
+def _without_links(text):
+    return re.sub(r"\[([^][]*)\]\([\w-]+\.md[^)]*\)", r"\1", text)
 
 
 def _link(entry, root):
