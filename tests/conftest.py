@@ -13,7 +13,7 @@ from tessel.trees import tree
 
 pytest.register_assert_rewrite("tests.support")
 
-from tests.support import schedule  # noqa: E402 (after the line above)
+from tests.support import own_tmp, schedule  # noqa: E402 (after the line above)
 from tests.support.clusters import running_cluster  # noqa: E402
 from tests.support.commands import Command  # noqa: E402
 
@@ -33,6 +33,11 @@ def _list_if_there(folder):
 # Tests search folders that a job is removing. Before 3.12, `glob` raises if one goes meanwhile.
 if sys.version_info < (3, 12):
     Path._scandir = _list_if_there
+
+
+def pytest_configure(config):
+    if hasattr(config, "workerinput"):
+        own_tmp.enter(Path(config.option.basetemp))
 
 
 def pytest_sessionstart(session):

@@ -10,7 +10,7 @@ from collections import Counter
 
 import pytest
 
-from tests.support.releases import CURRENT, REDO, TAKE, Installation, since
+from tests.support.releases import CURRENT, REDO, TAKE, UNNUMBERED, Installation, since
 from tests.support.scripts import ORACLE, SCRIPT, assert_same, read_files, write_files
 
 VARIED = """
@@ -211,6 +211,11 @@ def test_old_results_that_are_taken_stay_taken(earlier, tmp_path):
     assert "--old-results take" in job.run().stderr
     assert not tasks_run(job.stop_part_way(TAKE))
     assert job.finish(REDO) == {"last": 1}
+
+
+@pytest.mark.parametrize("earlier", [UNNUMBERED], indirect=True)
+def test_results_of_the_same_answer_level_are_taken_unasked(earlier, tmp_path):
+    assert UpgradedJob(earlier, tmp_path).finish() == {"last": 1}
 
 
 @pytest.mark.parametrize("earlier", ["0.2.0"], indirect=True)

@@ -17,6 +17,8 @@ from tests.support.scripts import Runner
 
 COMMITS = {"0.1.0": "1425837", "0.2.0": "97f382e", "0.3.0": "36cc141", "0.3.1": "addd2ff"}
 COMMITS |= {"0.3.2": "ab8a4c4", "0.4.0": "fa0f830b"}
+#: Released between 0.4.0 and 0.5.0, with no number of its own. Its results need no question.
+UNNUMBERED = "c57ca8d3"
 #: For a run that resumes a job of an earlier release.
 TAKE, REDO = ({"TESSEL_OLD_RESULTS": choice} for choice in ("take", "redo"))
 CURRENT = Path(tessel.__file__).parents[1]
@@ -35,7 +37,7 @@ def since(first):
 
 def build_release(release, folder):
     """Put a release's package into `folder`, compiled for this Python. Return what to import."""
-    built = _BUILT / COMMITS[release]
+    built = _BUILT / COMMITS.get(release, release)
     _BUILT.mkdir(parents=True, exist_ok=True)
     with built.with_suffix(".lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
@@ -46,7 +48,7 @@ def build_release(release, folder):
 
 
 def _build(release, folder):
-    git, commit = ["git", "-C", _CHECKOUT], COMMITS[release]
+    git, commit = ["git", "-C", _CHECKOUT], COMMITS.get(release, release)
     if not shutil.which("git") or subprocess.call([*git, "cat-file", "-e", commit]):
         pytest.skip(f"needs git and a full clone, to build release {release} from commit {commit}")
     archive = subprocess.check_output([*git, "archive", commit, "src"])
