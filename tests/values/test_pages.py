@@ -6,7 +6,7 @@ import os
 import numpy as np
 import pytest
 
-from tessel.values import arrays, pages
+from tessel.values import arrays, pages, tracker
 from tessel.values._digest import Sample, doubtful
 from tessel.values.outlines import take_digest
 
@@ -20,7 +20,7 @@ def settle(array):
 @pytest.mark.parametrize("size", [3000, 1_000_000])
 def test_a_settled_array_is_not_read_again(size, monkeypatch):
     try:
-        pages._files()
+        tracker.page_map()
     except OSError:
         pytest.skip("this kernel gives no guards, so the other tests here show only plain hashing")
     for table in "_guards", "_debts":  # They are kept by address, from earlier tests too.

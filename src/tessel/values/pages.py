@@ -1,8 +1,6 @@
 """Knowing that an array has not been written, without reading it.
 
-Linux 6.7 and later can note the first write to each page of a range, by the process or by the
-kernel for it, and the writer notices nothing (`userfaultfd`'s asynchronous write protection). Where
-that is not to be had, no array gets a guard, and each look at one hashes it.
+Where `tracker` is not to be had, no array gets a guard, and each look at one hashes it.
 
 A *guard* covers an array and its views, once hashing them has cost enough. That of a large array
 leaves out the first and last page, which it may share with busy neighbours. Smaller arrays can come
@@ -11,12 +9,9 @@ by the thousand, so theirs are pooled by address, and one scan answers for a *po
 
 import contextlib
 import ctypes
-import fcntl
-import functools
 import mmap
 import os
 import resource
-import struct
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -24,17 +19,12 @@ import numpy as np
 import xxhash
 from numpy.lib.array_utils import byte_bounds
 
-from tessel.values import arrays
+from tessel.values import arrays, tracker
+from tessel.values.tracker import Bounds
 
 _MIN_BYTES, _LARGE_BYTES, _POOL_BYTES = 2**14, 2**20, 2**24
 _MAX_GUARDS = 8192  # Each may split a mapping in three, and a process can have about 65,000.
 _MAX_HASHES, _MAX_DEBTS, _RANGES_AT_ONCE = 1024, 65536, 64
-# From linux/userfaultfd.h and linux/fs.h.
-_SYSTEM_CALLS = {"x86_64": 323, "aarch64": 282}
-_USER_MODE_ONLY, _API_VERSION, _FEATURES, _TRACK_WRITES, _PROTECTED = 1, 0xAA, 5 << 13, 2, 1
-_API, _REGISTER, _UNREGISTER, _PROTECT = 0xC018AA3F, 0xC020AA00, 0x8010AA01, 0xC018AA06
-_SCAN, _FAIL_IF_UNTRACKED, _TRACKED_AND_WRITTEN = 0xC0606610, 2, 3
-Bounds = tuple[int, int]
 
 
 class Guard:
@@ -50,7 +40,8 @@ class Guard:
     def check(self) -> bool:
         """Unlike a pool's scan, this also notices that the memory was freed."""
         try:
-            self.holds = self.holds and not _written(self.low, self.high, 1, _FAIL_IF_UNTRACKED)
+            if self.holds and tracker.written(self.low, self.high, 1, must_be_tracked=True):
+                self.holds = False
         except OSError:
             self.holds = False
         return self.holds
@@ -67,9 +58,10 @@ class _Pool:
         if self._faults != (faults := usage.ru_minflt + usage.ru_majflt):  # Each write is one.
             self._faults = faults
             try:
-                while self.guards and (found := _written(self.low, self.high, _RANGES_AT_ONCE)):
+                bounds = self.low, self.high
+                while self.guards and (found := tracker.written(*bounds, _RANGES_AT_ONCE)):
                     for low, high in found:
-                        _release(low, high)
+                        tracker.release(low, high)
             except OSError:
                 _end_guards(self.low, self.high)
 
@@ -128,7 +120,7 @@ def _find(array: np.ndarray, to_hash: int) -> Guard | None:
         return None
     # Writing guarded pages is slow, so an array that keeps changing is soon left alone.
     _debts[bounds] = (8 * whole,) * 2
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError), tracker.lock:
         return _protect(bounds)
     return None
 
@@ -138,16 +130,12 @@ def _protect(bounds: Bounds) -> Guard:
     if len(_guards) >= _MAX_GUARDS:  # The arrays that still matter soon earn new ones.
         for old in _guards.values():
             with contextlib.suppress(OSError):
-                _release(old.low, old.high)
+                tracker.release(old.low, old.high)
         _forget()
     is_large = high - low >= _LARGE_BYTES
     low, high = (low + page - 1, high) if is_large else (low, high + page - 1)
     low, high = low - low % page, high - high % page
-    # Protecting a page again would hide a write from another guard that has it.
-    for other in _overlapping(low, high):
-        other.check()
-    _request(_REGISTER, low, high - low, _TRACK_WRITES, 0)
-    _request(_PROTECT, low, high - low, _PROTECTED)
+    tracker.protect(low, high)
     pool = None if is_large else _pools.setdefault(low // _POOL_BYTES, _Pool())
     guard = _guards[bounds] = Guard(low, high, pool)
     peers = _large if pool is None else pool.guards
@@ -168,39 +156,9 @@ def _end_guards(low: int, high: int) -> None:
         guard.holds = False
 
 
-def _release(low: int, high: int) -> None:
-    """Stop tracking these pages, and so reporting them."""
-    _end_guards(low, high)
-    _request(_UNREGISTER, low, high - low)
-
-
-def _written(low: int, high: int, limit: int, flags: int = 0) -> list[Bounds]:
-    """Return up to `limit` ranges of tracked pages that have been written."""
-    found = (ctypes.c_uint64 * (3 * limit))()
-    wanted = 0, _TRACKED_AND_WRITTEN, 0, _TRACKED_AND_WRITTEN
-    into = ctypes.addressof(found), limit, 0
-    request = struct.pack("12Q", 96, flags, low, high, 0, *into, *wanted)
-    count = fcntl.ioctl(_files()[1], _SCAN, bytearray(request))
-    return [(found[3 * at], found[3 * at + 1]) for at in range(count)]
-
-
-def _request(number: int, *words: int) -> None:
-    fcntl.ioctl(_files()[0], number, bytearray(struct.pack(f"{len(words)}Q", *words)))
-
-
-@functools.cache
-def _files() -> tuple[int, int]:
-    """Return this process's tracker and page map. Raise OSError if it cannot have them."""
-    call = _SYSTEM_CALLS.get(os.uname().machine, -1)
-    tracker = ctypes.CDLL(None).syscall(call, os.O_CLOEXEC | _USER_MODE_ONLY)
-    if tracker < 0:
-        raise OSError("userfaultfd is not available")
-    try:
-        fcntl.ioctl(tracker, _API, struct.pack("3Q", _API_VERSION, _FEATURES, 0))
-        return tracker, os.open("/proc/self/pagemap", os.O_RDONLY)
-    except OSError:
-        os.close(tracker)
-        raise
+def _before_request(low: int, high: int, is_released: bool) -> None:
+    for guard in _overlapping(low, high):
+        guard.holds = not is_released and guard.check()
 
 
 def _forget() -> None:
@@ -211,4 +169,4 @@ def _forget() -> None:
 
 
 os.register_at_fork(after_in_child=_forget)
-os.register_at_fork(after_in_child=_files.cache_clear)
+tracker.listeners.append(_before_request)
