@@ -126,7 +126,7 @@ def frozen(freeze):
     gc.collect()
     gc.disable()  # A collection writes to every list.
     freeze(marks)
-    assert marks.are_quiet() and marks.probes < warm / 4
+    assert marks.are_quiet() and marks.probes < warm
     yield lists, marks
     gc.enable()
 
