@@ -38,12 +38,12 @@ HOLDING_MASTER = """
         from tessel.core.ledger import read_batches
         from tessel.net.head_client import HeadClient
 
-        async def append(client, job, index, entry, departures, send=HeadClient.append):
+        async def append(client, job, index, entry, premise, send=HeadClient.append):
             signals = Path(__file__).parents[1]
             while next(read_batches([entry])).units and not Path(signals, "end").exists():
                 Path(signals, "formed").touch()
                 await asyncio.sleep(0.02)
-            return await send(client, job, index, entry, departures)
+            return await send(client, job, index, entry, premise)
 
         HeadClient.append = append
 """

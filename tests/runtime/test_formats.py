@@ -86,10 +86,8 @@ def test_a_batch_that_a_crash_cut_short_is_ignored():
         ledger = Ledger(epoch, len(entries), outbox)
         ledger.batch.notes["long"] = bytes([epoch]) * 2_500_000
         ledger.flush()
-        entries.append(outbox.take().append[1])
-        ledger.on_appended()
-        entries.append(outbox.take().append[1])
-    assert list(read_batches(entries)) == []
-    ledger.on_appended()
-    entries.append(outbox.take().append[1])
+        *early, last = outbox.take().append.entries
+        entries += early
+    assert len(entries) == 4 and list(read_batches(entries)) == []
+    entries.append(last)
     assert [batch.notes for batch in read_batches(entries)] == [{"long": b"\2" * 2_500_000}]

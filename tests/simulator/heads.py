@@ -1,8 +1,9 @@
 """The real records, on a store in memory, behind a network that delays and repeats requests."""
 
+import itertools
 from unittest import mock
 
-from tessel.protocol.heads import Fenced, OpenJob
+from tessel.protocol.heads import ANYONE, Fenced, OpenJob
 from tessel.records.jobs import Jobs
 
 
@@ -41,7 +42,7 @@ class Heads:
         self.are_old = False  # They lack entries that a master was told of.
         self.store = MemoryStore()
         self.jobs = Jobs(self.store)
-        self._world = world
+        self._world, self._notices = world, itertools.count(1)
 
     def open(self, name):
         seen = _finish(self.jobs.find(name, "user"))
@@ -56,8 +57,9 @@ class Heads:
             entries += _finish(self.jobs.read(job_id, len(entries)))[0]
         return entries
 
-    def notice_departure(self, drive):
-        _finish(self.jobs.count_departure())
+    def notice_departure(self, name, drive):
+        """Now and then the head that notices has just started, and cannot say who has left."""
+        _finish(self.jobs.count_departures([name if next(self._notices) % 5 else ANYONE]))
         for checker in self._world.checkers:
             checker.noticed(drive)
 
@@ -72,15 +74,15 @@ class Heads:
                 return
             before = _finish(self.jobs._store.get(f"ledger/{job.id}/{index:012}"))
             try:
-                outdated = _finish(self.jobs.append(job, *request))
+                news = _finish(self.jobs.append(job, *request))
             except Fenced as error:
                 process.after(world.latency(process), lambda error=error: process.stop(error))
                 return
-            if before != [entry] and not outdated:
+            if before != [entry] and not (news and news.is_refusal):
                 assert not self.are_old, "a job went on from records that are out of date"
                 process.world.checker.appended(job, entry)
             if answer:
-                process.after(world.latency(process), lambda: answered(outdated))
+                process.after(world.latency(process), lambda: answered(news))
 
         world.clock.after(2 * world.latency(process), lambda: land(True))
         if world.random.random() < 0.05:  # A copy, sent to another head, arrives much later.

@@ -103,7 +103,7 @@ class Run(_Dialing):
         world.runs[job.id, job.epoch] = program, world.checker
         self.finished, self.error = False, None
         self.dropped, self.synced = set(), set()
-        self.reports, self._departures = [], job.departures
+        self.reports = []
         self._drive = Drive(world.folder / self.name)
         self._shelf = Shelf(SimulatedDisk(self, self._drive, job.id))
         self._transfers = Transfers(job.id, self._shelf, Peers(self))
@@ -112,14 +112,14 @@ class Run(_Dialing):
         spool = Spool((self.name, 0), self._shelf, self._transfers)
         entries = world.heads.read(job.id)
         self.master = Master(job, entries, program.window, spool, world.clock.now)
-        self._advancing = False
+        self._advancing, self._busy_until = False, 0.0
         self._settled, self._released, self._values, self._answered = 1, 0, {}, set()
         self._script = self._follow_program()
         self._awaited = lambda: True
         roster = self.master.roster
         attach = partial(Attach, job.id, world.user, job.epoch, Setup({}, b""))
         self.dial(
-            self.master,
+            self,
             lambda name: attach(name, self.master.writers.next_pack),
             lambda members: roster.on_members(members, self.master.now),
         )
@@ -134,15 +134,33 @@ class Run(_Dialing):
 
         end.on_close, end.on_message = lambda: None, serve
 
-    def append(self, index, entry):
-        def answered(outdated):
-            if outdated:
-                self._departures = outdated.departures
-                self.master.on_outdated()
-            else:
-                self.master.on_appended()
+    def on_attached(self, host, message):
+        self._in_turn(self.master.on_attached, host, message)
 
-        self.world.heads.append(self, self.job, (index, entry, self._departures), answered)
+    def on_node(self, host, message):
+        self._in_turn(self.master.on_node, host, message)
+
+    def on_lost(self, host):
+        self._in_turn(self.master.on_lost, host)
+
+    def _in_turn(self, handler, *arguments):
+        def deal_with():
+            self._busy_until += self.world.message_seconds
+            handler(*arguments)
+
+        self.master.inbox.put(deal_with, self.world.clock.now)
+
+    def append(self, batch, landed=0):
+        def answered(news):
+            if news and news.is_refusal:
+                self.master.on_refused(news, landed)
+            elif landed + 1 < len(batch.entries):
+                self.append(batch, landed + 1)
+            else:
+                self.master.on_appended(news)
+
+        request = batch.index + landed, batch.entries[landed], batch.premise
+        self.world.heads.append(self, self.job, request, answered)
 
     def to_script(self, message):
         match message:
@@ -172,20 +190,22 @@ class Run(_Dialing):
         self.master.now = self.world.clock.now
         try:
             action()
-            if action != self._advance and not self._advancing:
-                self._advancing = True
-                self.after(self.world.latency(self) / 2, self._advance)
+            if not self._advancing and (action != self._advance or self.master.has_more_to_do):
+                self._advancing, busy = True, max(0.0, self._busy_until - self.master.now)
+                self.after(busy + self.world.latency(self) / 2, self._advance)
         except Halt as error:
             self.stop(error)
 
     def _advance(self):
-        self._advancing = False
+        self._advancing, self._busy_until = False, self.master.now
+        self.master.inbox.take_turn(lambda: self._busy_until)
         step = self.master.advance()
+        self._busy_until += len(step.to_nodes) * self.world.message_seconds
         self.send_all(step)
         for message in step.to_script:
             self.to_script(message)
         if step.append:
-            self.append(*step.append)
+            self.append(step.append)
         self.world.checker.inspect(self.master)
         if not self.finished and self._awaited():
             self._awaited = next(self._script, None)

@@ -51,7 +51,7 @@ class NodeProcess(Process):
         """The heads find that the connection has closed. Until then the node's name is taken."""
         if self._unnoticed:
             self._unnoticed = False
-            self.world.heads.notice_departure(self.drive)
+            self.world.heads.notice_departure(self.name, self.drive)
 
     def stored_jobs(self):
         return sorted({path.parent.name for path in self.drive.files()})

@@ -17,6 +17,7 @@ from tessel.core import (
     commits,
     copies,
     crews,
+    dispatch,
     estimates,
     fusing,
     laggards,
@@ -47,6 +48,8 @@ _CALM_SECONDS = 600.0
 
 class World:
     user = "user"
+    #: What a master is charged for each message that it takes in or sends. Most runs have it free.
+    message_seconds = 0.0
 
     def __init__(self, seed, folder, nodes=None, faults=(), coupled=False, cores=None):
         self.random = random.Random(seed)
@@ -183,6 +186,8 @@ def scaled_down(eager_crews=False, bundled=False, crowded=False):
             (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
             (laggards, "NOISE_SECONDS", 0.01),
             (ledger, "ENTRY_BYTES", 700),
+            *((m, "BATCH_ROWS", 30) for m in (ledger, commits)),
+            (dispatch, "_ROUND_TASKS", 60),
             (units, "_MAX_TASKS", 7),
             (writers, "_MAX_LOG_BYTES", 40_000),
             (writers, "_MAX_SECONDS", 4.0),

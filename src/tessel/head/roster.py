@@ -6,6 +6,7 @@ changed. None of this is stored: after a restart the nodes say it again.
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 from collections.abc import Callable, Iterable
@@ -38,8 +39,10 @@ class Roster:
         """`planned` names the nodes that `tessel up` starts."""
         self.changes = 0  #: Rises whenever the members change, and when nodes run low on room.
         self.on_change: Callable[[], None] = lambda: None
-        #: Rises when a node leaves, and twice at the start for any that left while we were down.
-        self.departures = 1
+        #: The nodes that have left since the records last heard of it, each with a serial number.
+        #: Twice at the start it has `ANYONE`, for those that left while we were down.
+        self.uncounted = {wire.ANYONE: 0}
+        self._serials = itertools.count(1)
         self._live: dict[str, _Node] = {}
         self._names: dict[Connection, str] = {}
         self._departed: dict[str, wire.NodeView] = {}
@@ -82,7 +85,7 @@ class Roster:
             node = self._live[self._names[connection]]
             self._newly_cramped |= report.status.room < 0 <= node.status.room
             if report.status.losses > node.status.losses:  # As if it had left, and joined again.
-                self.departures += 1
+                self.uncounted[self._names[connection]] = next(self._serials)
                 self.changes += 1
             node.status = report.status
             if self._unheard == {self._names[connection]}:
@@ -107,12 +110,16 @@ class Roster:
             return
         log.info("%s left (%s)", name, connection.error or "it closed the connection")
         node = self._live.pop(name)
-        self.departures += 1
+        self.uncounted[name] = next(self._serials)
         self._departed[name] = wire.NodeView(node.presence, False, node.status)
         if len(self._departed) > _DEPARTED_LIMIT:
             del self._departed[next(iter(self._departed))]
         self._probe_answered.set()
         self._changed(name)
+
+    def on_counted(self, counted: dict[str, int]) -> None:
+        """The records have these of `uncounted`. A node that has left again meanwhile stays."""
+        self.uncounted = dict(self.uncounted.items() - counted.items())
 
     def drain(self, request: wire.DrainNode) -> None:
         if request.name in self._live:
@@ -214,7 +221,7 @@ class Roster:
 
     def _settle(self) -> None:
         self.settled = True
-        self.departures += 1
+        self.uncounted[wire.ANYONE] = next(self._serials)
         self._announce()
 
     def _announce(self) -> None:

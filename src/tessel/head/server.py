@@ -51,7 +51,6 @@ class Head:
         self._format_checked = False
         self._roster = Roster(node.name for node in cluster.settings().nodes)
         self._grants = Grants(self._roster)
-        self._counted = 0  # Of the roster's departures.
         self._caretakers = Caretakers(cluster)
         self._peers = HeadClient(cluster)
         self._masters = Masters()
@@ -134,10 +133,10 @@ class Head:
 
     async def _answer(self, question: wire.Question) -> wire.Answer:
         match question:
-            case wire.Append(job, position, entry, departures):
+            case wire.Append(job, position, entry, premise):
                 await self._count_departures()
-                outdated = await (await self._records()).append(job, position, entry, departures)
-                return outdated or wire.Done()
+                news = await (await self._records()).append(job, position, entry, premise)
+                return news or wire.Done()
             case wire.Fold(job, volume, is_doubted=True):
                 await (await self._records()).fold_doubted(job, volume)
             case wire.Fold(job, volume):
@@ -213,10 +212,10 @@ class Head:
         )
 
     async def _count_departures(self) -> None:
-        """See that no entry written before the last node left can still land, through any head."""
-        if self._counted < (departures := self._roster.departures):
-            await (await self._records()).count_departure()
-            self._counted = max(self._counted, departures)
+        """See that no entry which rests on a node that has left can land, through any head."""
+        if uncounted := dict(self._roster.uncounted):
+            await (await self._records()).count_departures(uncounted)
+            self._roster.on_counted(uncounted)
 
     async def _release(self, job_id: str) -> None:
         await self._roster.refresh()

@@ -116,18 +116,20 @@ class HeadClient:
         return (await self._expect(wire.AskSecret(job_id), wire.Secret)).key
 
     async def append(
-        self, job: JobRecord, index: int, entry: bytes, departures: int | None = None
-    ) -> wire.Outdated | None:
-        """Add entry number `index` durably, if this run still owns the job. Raises Fenced."""
+        self, job: JobRecord, index: int, entry: bytes, premise: wire.Premise | None = None
+    ) -> wire.Departures | None:
+        """Add entry number `index` durably, if this run still owns the job. Raises Fenced.
+
+        Return any news of departures, which may be a refusal.
+        """
         if len(entry) > wire.MAX_ENTRY_BYTES:
             raise ValueError(f"a ledger entry is limited to {wire.MAX_ENTRY_BYTES} bytes")
         async with self._appending:
-            answer = await self.ask(wire.Append(job, index, entry, departures))
-        if isinstance(answer, wire.Outdated):
-            return answer
-        if due := self._folders[job.id].add(index, entry):
+            answer = await self.ask(wire.Append(job, index, entry, premise))
+        news = answer if isinstance(answer, wire.Departures) else None
+        if not (news and news.is_refusal) and (due := self._folders[job.id].add(index, entry)):
             spawn(self._fold(job, *due))
-        return None
+        return news
 
     async def fence(self, job: JobRecord) -> None:
         """Raise Fenced if this run had lost the job when this was called."""

@@ -18,6 +18,7 @@ from tessel.system.runs import Runner
 MAX_ENTRY_BYTES = 2**20
 MAX_VOLUME_ENTRIES = 4096
 MAX_NAME_CHARACTERS = 8192
+ANYONE = ""  #: In place of the name of a node that has left, if the heads cannot say which.
 
 
 class _Fixed(msgspec.Struct, array_like=True, gc=False, frozen=True):
@@ -47,10 +48,17 @@ class JobRecord(Record):
     id: str
     epoch: int  #: 1 on the first run.
     length: int  #: Entries in the ledger when the run took over.
-    departures: int = 0  #: The records' count of them, then. See `Outdated`.
+    departures: int = 0  #: The records' count of them, then. See `Premise`.
     #: The first epoch since the job last finished and was kept. Its files count from there.
     since: int = 1
     discarded: str = ""  #: The id of the job that last had its name, if that was discarded.
+
+
+class Premise(Record):
+    """What an entry rests on: none of these nodes has left since the records' count was this."""
+
+    departures: int
+    holders: list[str]
 
 
 class Volume(Record):
@@ -165,7 +173,7 @@ class Append(Message):
     job: JobRecord
     position: int
     entry: bytes
-    departures: int | None = None  #: The entry holds only while this is the records' count.
+    premise: Premise | None = None
 
 
 class Fold(Message):
@@ -282,10 +290,12 @@ class Refused(Message):
     reason: str
 
 
-class Outdated(Message):
-    """A node may have left since the entry was written. It has not landed, and never will."""
+class Departures(Message):
+    """Answers an Append, if nodes have left since the count in its premise."""
 
-    departures: int
+    count: int  #: The records', now.
+    names: list[str]  #: Those nodes. One may be `ANYONE`.
+    is_refusal: bool  #: The entry rests on one of them. It has not landed, and never will.
 
 
 class Unavailable(Message):
@@ -349,7 +359,7 @@ Answer = (
     | Page
     | Secret
     | Refused
-    | Outdated
+    | Departures
     | Unavailable
     | Overview
     | Standing

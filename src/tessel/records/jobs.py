@@ -11,6 +11,7 @@
     account/TAG     an admitted account's latest credential
     retired/NAME    when a node began that was drained while it was silent
     departures      a count that rises after any node leaves; absent while it is 0
+    departed        the nodes behind its latest rises; see `departures.py`
 
 Every change is one conditional write, which either leaves its condition false for good or, for a
 volume, writes the same again. So a request may be repeated, through any head, and a copy of it that
@@ -21,7 +22,7 @@ import asyncio
 import contextlib
 import hashlib
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import msgspec
 from msgspec.msgpack import decode, encode
@@ -29,14 +30,17 @@ from msgspec.msgpack import decode, encode
 from tessel.protocol.accounts import Admission, start_of_job_id
 from tessel.protocol.framing import Record
 from tessel.protocol.heads import (
+    ANYONE,
     MAX_VOLUME_ENTRIES,
+    Departures,
     Fenced,
     Job,
     JobRecord,
     OpenJob,
-    Outdated,
+    Premise,
     Volume,
 )
+from tessel.records import departures
 from tessel.records.checked import CheckedStore
 from tessel.records.store import Span, StoreUnavailable, only, under
 from tessel.system.errors import ClusterError
@@ -153,8 +157,7 @@ class Jobs:
             if claim is not None and claim.token == request.token:
                 # Read only now, when the earlier run can no longer append.
                 length = await self._length(claim.job_id)
-                [departures] = await self._store.get("departures")
-                count = int(departures or 0)
+                count = (await self._departures()).count
                 return JobRecord(
                     claim.job_id, claim.epoch, length, count, claim.since, claim.discarded
                 )
@@ -183,25 +186,37 @@ class Jobs:
         return items, length
 
     async def append(
-        self, job: JobRecord, index: int, entry: bytes, departures: int | None = None
-    ) -> Outdated | None:
-        """Add an entry, unless a count of departures is given and is no longer the latest."""
+        self, job: JobRecord, index: int, entry: bytes, premise: Premise | None = None
+    ) -> Departures | None:
+        """Add an entry, unless a node of its premise has left. Return any news of departures.
+
+        The write is conditional on a count up to which no such node has left. So once one has, no
+        copy of the request can land, through any head: a refusal is final.
+        """
         length, key = f"length/{job.id}", _entry_key(job.id, index)
         expect: dict[str, bytes | None] = {**_owned(job), length: _number(index)}
-        if departures is not None:
-            expect["departures"] = _number(departures) if departures else None
-        if await self._store.commit(expect, {length: _number(index + 1), key: entry}):
-            return None
-        await self.check(job)
-        found, count = await self._store.get(key, "departures")
-        if found == entry:
-            return None
-        if departures is not None and int(count or 0) > departures:
-            return Outdated(int(count or 0))
-        raise Fenced(
-            f"the job's ledger does not hold what this run wrote before entry {index};"
-            " the heads' records may have been put back from an old copy"
-        )
+        news = None
+        while True:
+            count = news.count if news else premise.departures if premise else 0
+            if premise:
+                expect[departures.COUNT_KEY] = departures.stored_count(count)
+            if await self._store.commit(expect, {length: _number(index + 1), key: entry}):
+                return news
+            await self.check(job)
+            found, *stored = await self._store.get(key, *departures.KEYS)
+            if found == entry:
+                return None
+            log = departures.DepartureLog.read(*stored)
+            if premise is None or log.count <= count:
+                raise Fenced(
+                    f"the job's ledger does not hold what this run wrote before entry {index};"
+                    " the heads' records may have been put back from an old copy"
+                )
+            left = log.since(premise.departures)
+            is_refusal = ANYONE in left or not left.isdisjoint(premise.holders)
+            news = Departures(log.count, sorted(left), is_refusal)
+            if is_refusal:
+                return news
 
     async def fold(self, job: JobRecord, volume: Volume) -> None:
         """Put a volume in place of its entries, if this run still owns the job."""
@@ -240,12 +255,15 @@ class Jobs:
     async def retire(self, node: str, started: float) -> None:
         await self._store.commit({}, {f"retired/{node}": encode(started)})
 
-    async def count_departure(self) -> None:
-        """If the write is refused, another head has just raised the count, which does as well."""
-        [count] = await self._store.get("departures")
-        await self._store.commit(
-            {"departures": count}, {"departures": _number(int(count or 0) + 1)}
-        )
+    async def count_departures(self, names: Collection[str]) -> None:
+        """See that the count rises for these nodes, after this call has begun."""
+        log, missing = await self._departures(), set(names)
+        while missing:
+            expect = {departures.COUNT_KEY: departures.stored_count(log.count)}
+            if await self._store.commit(expect, log.raised(missing)):
+                return
+            before, log = log.count, await self._departures()
+            missing -= log.since(before)  # Another head may have seen the same ones leave.
 
     async def check(self, job: JobRecord) -> None:
         """Raise Fenced unless this run owns the job."""
@@ -355,6 +373,9 @@ class Jobs:
         put[f"job/{job_id}"] = encode(job)
         put[f"owner/{job_id}"] = _number(epoch)
         await self._store.commit(expect, put, delete)
+
+    async def _departures(self) -> departures.DepartureLog:
+        return departures.DepartureLog.read(*await self._store.get(*departures.KEYS))
 
     async def _was_discarded(self, job_id: str) -> bool:
         [tombstone] = await self._store.get(f"ended/{job_id}")
