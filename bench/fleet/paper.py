@@ -2,6 +2,9 @@
 
 One core can so rehearse 800 nodes. The clock is charged the master's real CPU time. The script,
 messages, fetches and handshakes are charged the prices below. No task runs, so nothing is checked.
+
+A node that dies goes silent, is missed 6 s later, and is replaced by an empty one. A unit's *wait*
+is from when it and all that it read are on two nodes, until the master knows that it is done.
 """
 
 import argparse
@@ -9,6 +12,8 @@ import gc
 import heapq
 import itertools
 import json
+import math
+import random
 import tempfile
 import time
 from collections import Counter, deque
@@ -16,16 +21,18 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from bench.fleet import expected, studies
 from tessel.client.link import DEFAULT_WINDOW_BYTES
+from tessel.core import dispatch
 from tessel.core.hosts import Host
 from tessel.core.master import Master, Spool
 from tessel.master.observer import Observer
 from tessel.node.attempts import Attempt
 from tessel.node.bundles import Bundles
 from tessel.protocol import nodes, script
-from tessel.protocol.heads import JobRecord, Member
+from tessel.protocol.heads import Departures, JobRecord, Member
 from tessel.protocol.work import SMALL_BYTES, Body, Define, Finished, Kind, Outcome, Part
 from tessel.store.disk import Disk
 from tessel.store.layout import Allocator
@@ -33,6 +40,7 @@ from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
 
 CALL, MESSAGE, FETCH, HANDSHAKE, TASK, TRIP = 60e-6, 20e-6, 150e-6, 3e-3, 500e-6, 5e-3  # Seconds.
+APPEND, APPENDED_BYTE, PAUSE, SILENCE = 20e-3, 50e-9, 1e-3, 6.0
 _CONNECTED_SECONDS, _FIELD = 45, 2200
 SPIN_UP, STEP, DIAGNOSE, ADD, RESTART, NOTE, RENAME, COMPUTE, SHOW, REPLAY = range(10)
 _NAMES = "spin_up step diagnose add_to_mean write_restart note_times".split()  # noqa: SIM905
@@ -88,6 +96,7 @@ class Node:
         self.host = Host(Member(str(number), str(number), ("paper", number), slots, 2**40))
         self._send, self._pack, self._peers = partial(world.to_master, self.host), 0, {}
         self._bundles = Bundles(self._send, self._store, world.later)
+        self.is_alive, self._partner, self._running = True, None, set()
 
     def on_message(self, message):
         match message:
@@ -100,13 +109,29 @@ class Node:
                     self._send(nodes.Sealed(self._pack))
                 self._pack, self._count = getattr(message, "pack", 0), 0
                 self._allocator = Allocator(self._pack)
+                self._partner = self._world.by_address.get(getattr(message, "partner", None))
+            case nodes.Cancel(unit):
+                units = set(self._bundles.cancel(unit))
+                self._queue = deque(run for run in self._queue if run.unit not in units)
+                self.free += len(self._running & units)
+                self._running -= units
+                self._fill()
+            case nodes.Ping():
+                self._send(nodes.Pong())
+            case nodes.Probe(_, number):
+                self._send(nodes.Probed(True, number))
             case nodes.Recall(cores):
                 for _ in range(min(cores, len(self._queue))):
                     self._bundles.detach(unit := self._queue.pop().unit)
                     self._send(nodes.Returned(unit, nodes.Cause.RECALLED))
                     self._world.counts["recalled"] += 1
             case nodes.Hold(pack):
+                self._world.repaired_at.setdefault(pack, self._world.now)
                 self._send(nodes.Held(pack, []))
+
+    def miss(self, dead):
+        if self._partner is dead and self._pack:
+            self._send(nodes.Stranded(self._pack))
 
     def _fetch(self, wants):
         """Return how long it takes."""
@@ -126,9 +151,10 @@ class Node:
         self._fill()
 
     def _fill(self):
-        while self.free and self._queue:
+        while self.free and self._queue and self.is_alive:
             self.free -= 1
             run = self._queue.popleft()
+            self._running.add(run.unit)
             body, parts, stored, seconds, small = _decode(run.body), [], [], [], 0
             unstored = set(body.unstored)
             for call in body.calls:
@@ -148,6 +174,9 @@ class Node:
             self._world.later(sum(seconds), partial(self._end, run.unit, finished))
 
     def _end(self, unit, finished):
+        if unit not in self._running:
+            return
+        self._running.remove(unit)
         self.free += 1
         if not self._bundles.hold(unit, finished):
             self._store(unit, finished, None)
@@ -156,7 +185,9 @@ class Node:
     def _store(self, unit, finished, _):
         extents, self._count = list(map(self._allocator.place, finished.parts)), self._count + 1
         self._send(nodes.Ran(unit, finished.outcome, extents, finished.parts[0].data))
-        self._send(nodes.Stored(self._pack, self._count, 0))
+        if self._partner.is_alive:
+            self._world.stored_at[extents[0]] = self._world.now
+            self._send(nodes.Stored(self._pack, self._count, 0))
         self._world.counts["outcomes"] += 1
 
 
@@ -164,20 +195,17 @@ class World:
     def __init__(self, options, settings, folder):
         self.now = self._spent = 0.0
         self.counts, self.holders, self._options = Counter(), {}, options
-        self._events, self._numbers, self._inbox = [], itertools.count(), []
+        self._events, self._numbers, self._urgent = [], itertools.count(), []
+        self.stored_at, self.repaired_at, self._read_stored_at, self._waits = {}, {}, {}, []
+        self._departed, self._luck, self._longest_turn = [], random.Random(0), 0.0
         self._is_due, self._free_at, self._progress = False, 0.0, script.Progress(1, [], 0)
         shelf, job = Shelf(Disk(folder)), JobRecord("job", 1, 0)
         spool = Spool(("master", 0), shelf, Transfers("job", shelf, None))
         self._master = master = Master(job, [], options.window, spool, 0.0)
         self._observer = Observer(master, lambda _: None)
-        every = [Node(self, number, options.slots) for number in range(options.nodes)]
-        self._nodes = {node.host: node for node in every}
-        master.roster.on_members([host.member for host in self._nodes], 0.0)
-        for host in self._nodes:
-            master.on_attached(host, nodes.Attached([], 1, nodes.Position()))
-        master.roster.on_grant({host.member.name: options.slots for host in self._nodes}, 0.0)
-        for host in self._nodes:
-            master.on_node(host, nodes.Usage(options.slots, 0, 0, 2**40))
+        master.commits._done = partial(self._on_done, master.commits._done)
+        self._nodes, self.by_address = {}, {}
+        self._add_nodes(options.nodes)
         for number, name in enumerate(_NAMES):
             master.on_script(script.Site("members.py", number))
             master.on_script(Define(number, Kind(name, number, b"")))
@@ -188,43 +216,121 @@ class World:
         heapq.heappush(self._events, (self.now + seconds, next(self._numbers), action))
 
     def to_master(self, host, message):
-        self._post(self._master.on_node, host, message)
+        if self._nodes[host].is_alive:
+            self._in_turn(self._master.on_node, host, message)
 
     def play(self):
         for action in self._submit, self._tick, self._show:
             action()
+        self.later(self._options.death_every, self._kill)
         while not self.submitted_at or self._progress.settled < self._script.ticket:
             self.now, _, action = heapq.heappop(self._events)
             action()
-        return {"wall_s": self.now, "master_cpu_s": self._spent, "submit_s": self.submitted_at}
+        typical, rare, longest = np.percentile(self._waits, [50, 99, 100])
+        return {
+            "wall_s": self.now,
+            "master_cpu_s": self._spent,
+            "submit_s": self.submitted_at,
+            "longest_turn_s": self._longest_turn,
+            "median_wait_s": typical,
+            "99th_percentile_wait_s": rare,
+            "longest_wait_s": longest,
+        }
+
+    def _add_nodes(self, count):
+        master, slots, first = self._master, self._options.slots, len(self._nodes)
+        new = [Node(self, number, slots) for number in range(first, first + count)]
+        for node in new:
+            self._nodes[node.host] = self.by_address[node.host.member.address] = node
+        members = [host.member for host in self._nodes if host.alive]
+        master.roster.on_members(members, master.now)
+        for node in new:
+            master.on_attached(node.host, nodes.Attached([], 1, nodes.Position()))
+        master.roster.on_grant({member.name: slots for member in members}, master.now)
+        for node in new:
+            master.on_node(node.host, nodes.Usage(slots, 0, 0, 2**40))
+
+    def _kill(self):
+        node = self._luck.choice([node for node in self._nodes.values() if node.is_alive])
+        node.is_alive, node.free = False, 0
+        self.counts["deaths"] += 1
+        self.later(SILENCE, partial(self._miss, node))
+        self.later(self._options.death_every, self._kill)
+
+    def _miss(self, dead):
+        self._departed.append(dead.host.member.name)
+        for node in self._nodes.values():
+            node.miss(dead)
+        self._in_turn(self._master.on_lost, dead.host)
+        self._in_turn(self._add_nodes, 1)
+
+    def _on_done(self, finish, unit, redone):
+        extent = unit.extents[0]
+        own = self.stored_at.pop(extent, None) or self.repaired_at[extent.pack]
+        since = max(own, self._read_stored_at.pop(unit, 0.0))
+        for reader in unit.dependents:
+            self._read_stored_at[reader] = max(since, self._read_stored_at.get(reader, 0.0))
+        self._waits.append(self._master.now - since)
+        finish(unit, redone)
+
+    def _in_turn(self, handler, *arguments):
+        def deal_with():
+            self._owed += MESSAGE
+            handler(*arguments)
+
+        self._master.inbox.put(deal_with, self.now)
+        self._request_turn()
 
     def _post(self, *event):
-        self._inbox.append(event)
+        """For what the real master takes in at once: all but the nodes' news."""
+        self._urgent.append(event)
+        self._request_turn()
+
+    def _request_turn(self):
         if not self._is_due:
             self._is_due = True
             self.later(max(0.0, self._free_at - self.now), self._turn)
 
     def _turn(self):
-        inbox, self._inbox, self._is_due = self._inbox, [], False
-        self._master.now, began = self.now, time.thread_time()
-        for handler, *arguments in inbox:
+        def clock():
+            return self.now + (time.thread_time() - began + self._owed) / self._options.speed
+
+        master, urgent, self._urgent, self._is_due = self._master, self._urgent, [], False
+        master.now, began, self._owed = self.now, time.thread_time(), MESSAGE * len(urgent)
+        for handler, *arguments in urgent:
             handler(*arguments)
-        step = self._master.advance()
+        master.inbox.take_turn(clock)
+        master.now = clock()
+        step = master.advance()
         self._observer.on_step(step)
-        spent = (time.thread_time() - began) / self._options.speed
-        spent += MESSAGE * (len(inbox) + len({host for host, _ in step.to_nodes}))
-        self._spent, self._free_at = self._spent + spent, self.now + spent
+        self._owed += MESSAGE * len({host for host, _ in step.to_nodes})
+        spent = clock() - self.now
+        self._spent, self._longest_turn = self._spent + spent, max(self._longest_turn, spent)
+        self._free_at = self.now + spent + PAUSE * master.has_more_to_do
         self.later(spent + TRIP, partial(self._carry_out, step))
+        if master.has_more_to_do:
+            self._request_turn()
 
     def _carry_out(self, step):
         for host, message in step.to_nodes:
             if isinstance(message, nodes.Open):
                 self.holders[message.pack] = host.member.address, message.partner
-            self._nodes[host].on_message(message)
+            if self._nodes[host].is_alive:
+                self._nodes[host].on_message(message)
         for message in step.to_script:
             self._progress = message if isinstance(message, script.Progress) else self._progress
-        if step.append:
-            self._post(self._master.on_appended)
+        if batch := step.append:
+            seconds = APPEND * len(batch.entries) + APPENDED_BYTE * sum(map(len, batch.entries))
+            self.later(seconds, partial(self._append, batch.premise))
+
+    def _append(self, premise):
+        left = self._departed[premise.departures :]
+        news = Departures(len(self._departed), left, not set(left).isdisjoint(premise.holders))
+        self.counts["refusals"] += news.is_refusal
+        if news.is_refusal:
+            self._post(self._master.on_refused, news)
+        else:
+            self._post(self._master.on_appended, news if left else None)
 
     def _submit(self):
         before = self._script.calls
@@ -246,12 +352,14 @@ class World:
 
     def _show(self):
         slots = self._options.nodes * self._options.slots
-        busy = 1 - sum(node.free for node in self._nodes.values()) / slots
+        busy = sum(self._options.slots - n.free for n in self._nodes.values() if n.is_alive) / slots
         status = Path("/proc/self/status").read_text()
         memory = int(status.partition("RssAnon:")[2].split()[0]) // 977
         print(
             f"s={self.now:.0f} busy={busy:.0%} done={self._master.commits.executed}",
             f"master_cpu_s={self._spent:.0f} private_mb={memory}",
+            f"longest_turn_s={self._longest_turn:.2f}",
+            f"longest_wait_s={max(self._waits, default=0):.2f}",
             *(f"{name}={count}" for name, count in self.counts.items()),
             flush=True,
         )
@@ -266,7 +374,11 @@ def main():
     parser.add_argument("--sum-every", type=int)
     parser.add_argument("--seconds", type=float, default=400, help="of work for each slot")
     parser.add_argument("--speed", type=float, default=1, help="the master's core, over this one")
+    parser.add_argument("--death-every", type=float, default=math.inf, metavar="S")
+    parser.add_argument("--stepwise", action="store_true", help="no tours, so the master is full")
     options = parser.parse_args()
+    if options.stepwise:
+        dispatch.LEAST_CORES = math.inf
     slots, every = options.nodes * options.slots, options.sum_every or options.years
     size = options.members, options.years, slots, options.seconds, _FIELD
     settings = studies.settings_for(*size, sum_every=every)
@@ -276,7 +388,7 @@ def main():
         figures = world.play()
     figures["ideal_s"] = expected.ideal_seconds(expected.lengths(settings), slots)
     figures["share_of_achievable_pct"] = 100 * figures["ideal_s"] / world.now
-    print(json.dumps({name: round(value, 1) for name, value in figures.items()} | world.counts))
+    print(json.dumps({name: round(value, 2) for name, value in figures.items()} | world.counts))
 
 
 main()

@@ -57,9 +57,12 @@ class Heads:
             entries += _finish(self.jobs.read(job_id, len(entries)))[0]
         return entries
 
+    def count_departure(self, name):
+        _finish(self.jobs.count_departures([name]))
+
     def notice_departure(self, name, drive):
         """Now and then the head that notices has just started, and cannot say who has left."""
-        _finish(self.jobs.count_departures([name if next(self._notices) % 5 else ANYONE]))
+        self.count_departure(name if next(self._notices) % 5 else ANYONE)
         for checker in self._world.checkers:
             checker.noticed(drive)
 
