@@ -106,6 +106,7 @@ class Node:
                     self._world.later(self._fetch(run.inputs), partial(self._enqueue, run))
             case nodes.Open() | nodes.Seal():
                 if self._pack:
+                    self.check_partner()
                     self._send(nodes.Sealed(self._pack))
                 self._pack, self._count = getattr(message, "pack", 0), 0
                 self._allocator = Allocator(self._pack)
@@ -129,8 +130,9 @@ class Node:
                 self._world.repaired_at.setdefault(pack, self._world.now)
                 self._send(nodes.Held(pack, []))
 
-    def miss(self, dead):
-        if self._partner is dead and self._pack:
+    def check_partner(self):
+        if self._partner and not self._partner.is_alive:
+            self._partner = None
             self._send(nodes.Stranded(self._pack))
 
     def _fetch(self, wants):
@@ -185,7 +187,7 @@ class Node:
     def _store(self, unit, finished, _):
         extents, self._count = list(map(self._allocator.place, finished.parts)), self._count + 1
         self._send(nodes.Ran(unit, finished.outcome, extents, finished.parts[0].data))
-        if self._partner.is_alive:
+        if self._partner and self._partner.is_alive:
             self._world.stored_at[extents[0]] = self._world.now
             self._send(nodes.Stored(self._pack, self._count, 0))
         self._world.counts["outcomes"] += 1
@@ -260,7 +262,7 @@ class World:
     def _miss(self, dead):
         self._departed.append(dead.host.member.name)
         for node in self._nodes.values():
-            node.miss(dead)
+            node.check_partner()
         self._in_turn(self._master.on_lost, dead.host)
         self._in_turn(self._add_nodes, 1)
 
