@@ -1,4 +1,4 @@
-"""A look at libraries' containers finds every change, whether it compares them or asks the kernel."""
+"""A look at libraries' containers finds every change, with or without the kernel."""
 
 import collections
 import gc

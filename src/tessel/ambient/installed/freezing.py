@@ -1,9 +1,10 @@
 """Leaving libraries' containers to the kernel, so that a call need not read them.
 
 With the usual imports of an analysis there are 17,000, and a look compares 50,000 words. Nearly all
-lie on pages that a loop never writes, not even to count a reference. So once looks have cost enough,
-those pages are protected, and their containers *frozen*; see `_inventory.c`. Each that is on a written
-page is compared as before. This only chooses when to do so: the answers are the same either way.
+lie on pages that a loop never writes, not even to count a reference. So once looks have cost
+enough, those pages are protected, and their containers *frozen*; see `_inventory.c`. Each that is
+on a written page is compared as before. This only chooses when to do so: the answers are the same
+either way.
 
 `journal/looking-at-libraries.md` has the figures, and the designs that lost.
 """
