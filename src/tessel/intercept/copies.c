@@ -10,7 +10,7 @@
 
 #include <pthread.h>
 
-enum { SPLIT = 's', ORIGINAL = 'O', RENAMED = 'I' }; /* Events. */
+enum { SPLIT = 's', RENAMED = 'I' }; /* Events. */
 
 __attribute__((constructor)) static void count_processes(void) {
     note_holder();

@@ -9,6 +9,7 @@
 #include "hidden.h"
 
 #include "faults.h"
+#include "jail.h"
 #include "logins.h"
 #include "observer.h"
 
@@ -71,7 +72,7 @@ void prepare_descriptor(int descriptor) {
         without_root(path) == path)
         return; /* `shm_open` has opened it past the view, and others share it by its name. */
     char *name = without_root(path);
-    if (resolve(&place, AT_FDCWD, flags_of(name) & SHARED ? name : path, NO_FOLLOW) < 0)
+    if (resolve(&place, AT_FDCWD, flags_of(name) & SHARED || is_jailed() ? name : path, NO_FOLLOW) < 0)
         return;
     if (is_borrowed(&place) && place.status.st_ino == status.st_ino)
         copy_up(&place, READ);
@@ -201,11 +202,18 @@ int fchmod(int file, mode_t mode) {
     prepare_descriptor(file);
     note_cut(file);
     int result = prepare_mode_by_descriptor(file, mode);
-    return result == FOR_KERNEL ? OBSERVED(NEXT(fchmod)(file, mode), fchmod, file) : result;
+    return result == FOR_KERNEL ? KERNEL(fchmod, file, mode) : result;
+}
+
+int futimens(int file, const struct timespec times[2]) {
+    prepare_descriptor(file);
+    note_cut(file);
+    int result = is_jailed() ? KERNEL(utimensat, file, NULL, times, 0)
+                             : OBSERVED(NEXT(futimens)(file, times), fchmod, file);
+    return age_canary_by_descriptor(file, result);
 }
 
 CHANGING(int, fchown, owned, (int file, uid_t user, gid_t group), user, group)
-CHANGING(int, futimens, age_canary_by_descriptor, (int file, const struct timespec times[2]), times)
 CHANGING(int, futimes, age_canary_by_descriptor, (int file, const struct timeval times[2]), times)
 CHANGING(int, fsetxattr, owned,
          (int file, const char *name, const void *value, size_t size, int flags), name, value, size, flags)

@@ -10,6 +10,7 @@
 #undef _GNU_SOURCE
 #include "view.h"
 
+#include "jail.h"
 #include "libraries.h"
 #include "observer.h"
 
@@ -221,6 +222,15 @@ int announce_call(void *caller, const PathCall *call, const long with[6]) {
                     (char *)with[call->path], flags_of_call(call, with),
                     call->second_at < 0 ? AT_FDCWD : with[call->second_at],
                     (char *)with[call->second_path]);
+}
+
+/* No thread serves requests there. */
+void listen_in_scout(void) {
+    lock = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER;
+    news = (pthread_cond_t)PTHREAD_COND_INITIALIZER;
+    requests = NULL;
+    is_stalled = true;
+    listening_process = listening_process ? RAW(getpid) : 0;
 }
 
 /* The rest is for `libraries.py`. */

@@ -2,6 +2,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "jail.h"
 #include "libraries.h"
 
 /* A smaller file is copied as soon as it is opened for writing. See `descriptors.c`. */
@@ -114,7 +115,8 @@ static int copy_item(const char *from, const char *to, const struct stat *status
     }
     if (!S_ISREG(status->st_mode))
         return fail(EXDEV);
-    return copy_content(from, to) < 0 ? -1 : copy_attributes(to, status);
+    return check_jailed_copy(status) < 0 || copy_content(from, to) < 0 ? -1
+                                                                       : copy_attributes(to, status);
 }
 
 /* Gives the task its own copy of a file or link. Other processes may be doing the same. */
@@ -129,7 +131,8 @@ int copy_up(Place *place, unsigned use) {
         size = first_size(place->name, size);
     sprintf(draft, "%s-copy-%x-%ld", view_root(), busy_home(), KERNEL(gettid, 0));
     KERNEL(unlinkat, AT_FDCWD, draft, 0);
-    if (take_over(place, COPIED) < 0 || copy_item(from, draft, &place->status) < 0)
+    if (check_jailed_copy(&place->status) < 0 || take_over(place, COPIED) < 0 ||
+        copy_item(from, draft, &place->status) < 0)
         return -1;
     struct stat copied; /* An earlier task's rows may have come since the size was noted. */
     if (use == APPENDED && status_of(draft, &copied) && copied.st_size != size)
@@ -219,7 +222,7 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
     if (check_untracked_open(place, flags) < 0)
         return -1;
     if (place->side == OUTSIDE)
-        return 0;
+        return check_jailed_open(place, path);
     note_peek(OPENED_BY, place);
     open_old_file(place, flags);
     mode_t mode = place->status.st_mode;
@@ -332,7 +335,7 @@ static int carry(const char *from, const char *to) {
     Place place;
     if (look(&place, AT_FDCWD, from, NO_FOLLOW, LOOKED) < 0)
         return -1;
-    bool is_own = !is_borrowed(&place) &&
+    bool is_own = (!is_borrowed(&place) || (place.side == PRIVATE && is_jailed())) &&
                   (place.flags & DECLARED || !is_folder(&place) || !(place.flags & ABOVE_MARK));
     note(&place, is_folder(&place) ? LISTED : READ);
     if (is_own) {

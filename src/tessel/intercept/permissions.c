@@ -5,7 +5,7 @@
  */
 #include "view.h"
 
-enum { MODE_SET = 'm', DENIED = 'd', SHOWN_MODE = 'M' }; /* Events. */
+enum { MODE_SET = 'm', DENIED = 'd' }; /* Events. */
 
 /* For the worker too. */
 void tessel_view_show_mode(const char *folder, mode_t mode) {

@@ -3,6 +3,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "jail.h"
 #include "libraries.h"
 #include "observer.h"
 #include "variables.h"
@@ -188,6 +189,9 @@ static int launch(const char *path, char *const *arguments, Launch how) {
     if (is_viewing() && place.side == OUTSIDE && *place.path == '/')
         note_quietly(RAN_INSTALLED, place.path);
     inspect(place.path, &program);
+    /* While a scout ran the disk's file, the script could not write to it. */
+    if (is_jailed() && place.side == DISK && program.kind != SCRIPT && copy_up(&place, 0) < 0)
+        return errno;
     if (program.kind != SCRIPT)
         return is_viewing() ? execute_in_view(&place, &program, arguments, &how)
                             : execute_observed(&place, &program, arguments, how);

@@ -7,6 +7,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "jail.h"
 #include "observer.h"
 
 #include <link.h>
@@ -43,6 +44,8 @@ void disguise(struct stat *status) {
     if (!status->st_mtim.tv_nsec && is_on_nodes_disk(status) &&
         find_shared_time(status->st_ino, &finer) && finer.tv_sec == status->st_mtim.tv_sec)
         status->st_mtim = finer;
+    if (S_ISREG(status->st_mode) && is_jailed())
+        show_unlinked(status);
     show_mode(status);
     show_old_inode(status);
 }

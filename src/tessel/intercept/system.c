@@ -2,6 +2,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "jail.h"
 #include "observer.h"
 
 long raw_kernel(long number, long a, long b, long c, long d, long e, long f) {
@@ -22,7 +23,8 @@ long raw_kernel(long number, long a, long b, long c, long d, long e, long f) {
 }
 
 static long checked_kernel(long number, long a, long b, long c, long d, long e, long f) {
-    long result = raw_kernel(number, a, b, c, d, e, f);
+    long result = changes_attributes(number) && is_jailed() ? change_own_attributes(number, a, b, c, d)
+                                                            : raw_kernel(number, a, b, c, d, e, f);
     if (result >= 0 || result <= -4096)
         return result;
     fail(-result);

@@ -7,6 +7,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "jail.h"
 #include "logins.h"
 #include "observer.h"
 
@@ -109,11 +110,15 @@ static void replace_call(Registers registers, int number) {
 static int open_of_subject(const char *name) {
     char path[64];
     sprintf(path, "/proc/%d/%s", subject, name);
-    return KERNEL(openat, AT_FDCWD, path, strcmp(name, "mem") ? O_RDONLY : O_RDWR);
+    return KERNEL(openat, AT_FDCWD, path, strcmp(name, "mem") || is_jailed() ? O_RDONLY : O_RDWR);
 }
 
 /* `number` is that of pread64 or pwrite64. */
 static long move_bytes(long number, const void *data, size_t size, long address) {
+    if (number == SYS_pwrite64 && is_jailed()) { /* Nothing in /proc can be written there. */
+        struct iovec own = {(void *)data, size}, its = {(void *)address, size};
+        return KERNEL(process_vm_writev, subject, &own, 1, &its, 1, 0) < 0 ? fail(EFAULT) : (long)size;
+    }
     int memory = open_of_subject("mem");
     long moved = kernel(number, memory, (long)data, size, address, 0, 0);
     KERNEL(close, memory);
