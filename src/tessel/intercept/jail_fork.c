@@ -13,7 +13,6 @@
 #include "table.h"
 
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/uio.h>
 
 /* Programs that are not Python load this library too. */
@@ -22,7 +21,6 @@
 #pragma weak PyOS_BeforeFork
 
 enum { MOST_MAPPINGS = 1024, COPIED_BYTES = 1 << 24, MOST_COPIED_BYTES = 1 << 28 };
-enum { LARGEST_FILE_BYTES = 1 << 30 };
 
 /* `_Plan` in `tessel.script.ahead.jail` has the same fields. */
 typedef struct {
@@ -140,21 +138,8 @@ static int detach_mappings(void) {
     return 0;
 }
 
-static void lower_limit(int resource, rlim_t value) {
-    struct rlimit limit;
-    if (!getrlimit(resource, &limit) && value < limit.rlim_cur)
-        setrlimit(resource, &(struct rlimit){value, limit.rlim_max});
-}
-
-/* If the machine runs short, scouts must be the ones to go without. */
+/* If memory runs out, scouts must be the first to go. Their limits stay, since calls carry those. */
 static void yield_to_script(void) {
-    struct rlimit limit;
-    if (!getrlimit(RLIMIT_NPROC, &limit) && limit.rlim_cur != RLIM_INFINITY)
-        lower_limit(RLIMIT_NPROC, limit.rlim_cur / 2);
-    lower_limit(RLIMIT_FSIZE, LARGEST_FILE_BYTES);
-    /* Only a limit of 1 also keeps a core dump from a program that collects them. */
-    if (setrlimit(RLIMIT_CORE, &(struct rlimit){1, 1}) < 0)
-        lower_limit(RLIMIT_CORE, 0);
     int file = RAW(openat, AT_FDCWD, "/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC);
     RAW(write, file, "1000", 4);
     RAW(close, file);
