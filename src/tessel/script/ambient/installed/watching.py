@@ -25,7 +25,7 @@ from tessel.ambient.installed.outside import Effects
 from tessel.ambient.installed.steps import CALL, ENTER, SEEDS, Step
 from tessel.ambient.installed.streams import Stream
 from tessel.ambient.installed.surveys import Changes, Survey
-from tessel.script.ambient.installed import draws, history
+from tessel.script.ambient.installed import draws, history, own_changes
 from tessel.values.catalog import catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import find_import, is_user_class, is_user_module
@@ -108,6 +108,7 @@ _unheld: set[tuple[int, type, int]] = set()  # Those not found, with the number 
 
 def watch_settings() -> None:
     settings.in_use = lambda: _in_use(len(sys.modules), len(vars(sys.modules["__main__"])))
+    settings.may_be_users = own_changes.may_be_users
     settings.watch()
     seedings.watch()
 
