@@ -103,6 +103,9 @@ class Workers:
     def feed(self, unit, feed):
         raise NotImplementedError("the lanes of a crew cannot share a worker")
 
+    def on_permit(self):
+        self._worker.pool.on_permit()
+
     def skip_unshown(self):
         pass
 

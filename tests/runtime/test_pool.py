@@ -47,6 +47,19 @@ def test_few_jobs_meet_on_each_node():
     assert set(Counter(name for one in jobs for name in one.claims).values()) == {4}
 
 
+def test_jobs_that_arrive_one_by_one_do_not_all_pass_through_the_same_nodes():
+    nodes, jobs, seen = cluster(400, 128), [], set()
+    for number in range(30):
+        jobs.append(job("ada"))
+        for cores in 0, 63_000 // (number + 5):
+            jobs[-1].needs = Needs(cores, 1, [])
+            grant(nodes, jobs)
+            seen.update((name, at) for at, one in enumerate(jobs) for name in one.claims)
+    met, names = Counter(name for name, _ in seen), sorted(nodes)
+    first, last = (sum(map(met.get, part)) for part in (names[:32], names[-32:]))
+    assert first == pytest.approx(last, rel=0.25)
+
+
 def test_shares_are_by_user_and_what_one_leaves_goes_to_the_others():
     jobs = [job("ada"), job("ada"), job("bo"), job("cy", cores=256)]
     assert grant(cluster(100), jobs) == [1536, 1536, 3072, 256]

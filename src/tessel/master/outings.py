@@ -1,33 +1,33 @@
-"""Asking all the nodes of a run for its tasks' outside effects. See `protocol.outings`."""
+"""Giving a run's nodes permits for outside effects. See `tessel.protocol.outings`."""
 
 from collections.abc import Callable
 
 from tessel.core.hosts import Host
 from tessel.protocol.framing import Message
-from tessel.protocol.outings import Confine, Confined
+from tessel.protocol.outings import Confined, GivePermit
 
 
 class Outings:
-    def __init__(self, tell: Callable[[Message], None]) -> None:
-        self._tell = tell
-        self._unheard: set[Host] = set()
-        self._has_effects = self.is_asked = False
+    def __init__(self, send: Callable[[Host, Message], None]) -> None:
+        self._send = send
+        self._hosts: set[Host] = set()
+        self._has_effects = self._is_confined = False
 
     def on_attached(self, host: Host) -> None:
-        self._unheard.add(host)
+        self._hosts.add(host)
+        if self._has_effects and not self._is_confined:
+            self._send(host, GivePermit())
 
-    def ask(self, send: Callable[[Host, Message], None]) -> None:
-        self.is_asked = True
-        for host in self._unheard:
-            send(host, Confine())
-        self._answer_if_known()
+    def on_lost(self, host: Host) -> None:
+        self._hosts.discard(host)
 
-    def hear(self, host: Host, *, has_effects: bool) -> None:
-        if host in self._unheard:
-            self._unheard.remove(host)
-            self._has_effects |= has_effects
-            self._answer_if_known()
+    def on_asked(self) -> None:
+        """After one effect the others tell nothing new, so no other node has to wait."""
+        if not (self._has_effects or self._is_confined):
+            self._has_effects = True
+            for host in self._hosts:
+                self._send(host, GivePermit())
 
-    def _answer_if_known(self) -> None:
-        if self.is_asked and (self._has_effects or not self._unheard):
-            self._tell(Confined(self._has_effects))
+    def confine(self) -> Confined:
+        self._is_confined = True
+        return Confined(self._has_effects)

@@ -51,6 +51,7 @@ class Branch:
                 tick(self._node, self._directory)
                 if not count % _TICKS_A_REPORT:
                     connection.send(self._report())
+                connection.send(self._directory.budget.use())
                 self._unheard_ticks += 1
                 # While the node is paused, nothing can start here. Silence tells the masters so.
                 if self._unheard_ticks > _UNHEARD_TICKS:
@@ -73,6 +74,7 @@ class Branch:
                 self._cores.standing = message
                 self._directory.others_bytes = message.others_bytes
                 self._directory.others_most = message.most_stored
+                self._directory.budget.others = message.others_memory
             case JobsEnded(ids):
                 self._node.on_finished(ids)
             case RunsCancelled(epochs):
@@ -118,6 +120,7 @@ def main() -> None:
     except PermissionError as error:
         sys.exit(f"the account cannot reach {error.filename}; `chmod o+x` the folders above that")
     directory.is_shared = True
+    directory.limit_memory(given.member.memory, given.member.cores)
     if not os.access(os.environ.get("HOME", ""), os.W_OK):  # A killed task's files go there.
         os.environ.setdefault("TESSEL_HOME", str(directory.path / "home"))
     run_and_exit(Branch(cluster, given.member, directory).serve(line, door))

@@ -3,7 +3,8 @@
 A branch is a whole node to the account's jobs, with its own store, workers and carriers. The node
 hands it each connection that shows the account's card, before TLS. So nothing that an account sends
 is decoded here, and no file of its is opened here: the kernel keeps the accounts apart. What is
-left for the node is to share out the cores, and to tell the heads what the branches hold.
+left for the node is to share out the cores and the memory, and to tell the heads what the branches
+hold.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from tessel.net.background import spawn
 from tessel.net.cluster import Cluster
 from tessel.net.connection import Connection, Unwelcome, adopt
 from tessel.node.admissions import LatestAdmissions
+from tessel.node.budget import sum_up
 from tessel.node.cores import Cores
 from tessel.node.directory import DataDirectory
 from tessel.node.shared_cores import LentCores
@@ -46,6 +48,7 @@ class _Process:
         self, cluster: Cluster, admission: Admission, assignment: wire.Assignment, cores: Cores
     ) -> None:
         self.report: wire.Report | None = None
+        self.memory = self.others_memory = wire.MemoryUse()
         self.last_words = ""
         self.groups = groups_of(admission.account)
         self.idle_ticks = self.silent_ticks = 0
@@ -112,6 +115,8 @@ class _Process:
             message.orphaned = sorted(message.jobs.keys() & message.orphaned)
             self.report = message
             self.lent.note_awaited(message.awaited_cores)
+        elif isinstance(message, wire.MemoryUse):
+            self.memory = message
         else:
             self.lent.on_message(message)
 
@@ -207,12 +212,22 @@ class Branches:
         directory, reports = self._directory, [branch.report for branch in self._all.values()]
         directory.others_bytes = sum(report.disk_bytes for report in reports)
         directory.others_most = max((n for one in reports for n in one.jobs.values()), default=0)
+        self._share_memory()
         for tag, branch in self._all.items():
             branch.rest_ticks = max(0, branch.rest_ticks - 1)
             if branch.process:
                 self._tend(branch, branch.process)
             elif (branch.report.jobs or tag in self._unopened) and not branch.rest_ticks:
                 self._start(branch)
+
+    def _share_memory(self) -> None:
+        budget = self._directory.budget
+        processes = [branch.process for branch in self._all.values() if branch.process]
+        own = budget.use() if processes else wire.MemoryUse()
+        budget.others = sum_up([process.memory for process in processes], own)
+        for process in processes:
+            others = [own, *(other.memory for other in processes if other is not process)]
+            process.others_memory = sum_up(others, process.memory)
 
     def _why_unopened(self, tag: str) -> str:
         unknown = "no head names its account" * (self._ticks > _UNKNOWN_TICKS)
@@ -237,7 +252,8 @@ class Branches:
         if has_lapsed or process.silent_ticks > _SILENT_TICKS or process.idle_ticks > _IDLE_TICKS:
             process.end()
         shares, are_wanted = process.lent.shares(), self._cores.are_wanted
-        process.send(wire.Standing(shares, are_wanted, others, directory.last_room.most_stored))
+        most_stored = directory.last_room.most_stored
+        process.send(wire.Standing(shares, are_wanted, others, most_stored, process.others_memory))
 
     def _start(self, branch: _Branch) -> None:
         if self._unconfirmed_ticks > _LEASE_TICKS:

@@ -31,5 +31,6 @@ def answer(node: Node, directory: DataDirectory, connection: Connection) -> None
 
 def tick(node: Node, directory: DataDirectory) -> None:
     directory.ballast.tick(time.monotonic())
+    directory.meter.tick(time.monotonic())
     node.tick(time.monotonic())
     node.scrub()

@@ -11,18 +11,19 @@ from tessel.protocol.nodes import Run
 
 
 class BorrowedCores(Cores):
-    """A branch's end. The node decides what starts."""
+    """A branch's end. The node gives a unit its cores, and it then waits for memory here."""
 
     def __init__(self, member: Member, send: Callable[[Message], None]) -> None:
         super().__init__(member.cores, member.memory, member.gpus)
         self._send, self._counter = send, itertools.count()
         self._numbers: dict[Booking, int] = {}
         self._waiting: dict[int, tuple[Tenant, Booking]] = {}
+        self._granted: dict[Booking, Tenant] = {}  # They have cores, but have not started.
         self.standing = wire.Standing({}, False, 0, 0)
 
     @property
     def are_wanted(self) -> bool:
-        return self.standing.are_wanted
+        return self.standing.are_wanted or bool(self._granted)
 
     def awaited_cores(self) -> dict[int, int]:
         return {id(tenant): tenant.awaited_cores for tenant in self.tenants}
@@ -45,6 +46,7 @@ class BorrowedCores(Cores):
         booking.withdrawn = True
         if (number := self._numbers.pop(booking, None)) is not None:
             self._waiting.pop(number, None)
+            self._granted.pop(booking, None)
             self.standing.are_wanted = False  # These may be enough.
             self._send(wire.Released(number))
 
@@ -54,14 +56,28 @@ class BorrowedCores(Cores):
     def on_started(self, number: int, devices: list[str]) -> None:
         if number in self._waiting:
             tenant, booking = self._waiting.pop(number)
-            booking.since, booking.devices = self.now, devices
-            self._start(tenant, booking)
+            booking.devices, self._granted[booking] = devices, tenant
+            self.fill()
+
+    def fill(self) -> None:
+        for booking, tenant in list(self._granted.items()):
+            if booking in self._granted and not tenant.is_barred():
+                if not tenant.admits(booking):
+                    return
+                del self._granted[booking]
+                booking.since = self.now
+                self._start(tenant, booking)
+
+    def tick(self, now: float) -> None:
+        self.now = now
+        self.fill()
 
     def share(self, tenant: Tenant) -> int:
         return self.standing.shares.get(id(tenant), (0, 0))[0]
 
     def within_reach(self, tenant: Tenant) -> int:
-        return self.standing.shares.get(id(tenant), (0, 0))[1]
+        held = sum(booking.cores for booking, holder in self._granted.items() if holder is tenant)
+        return max(0, self.standing.shares.get(id(tenant), (0, 0))[1] - held)
 
 
 class LentCores:

@@ -11,8 +11,9 @@ from tessel.protocol.framing import Message, Record
 from tessel.protocol.heads import JobsEnded, Member, RunsCancelled
 
 MAX_PACKET_BYTES = 2**16
-Amount = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
-Measure = Annotated[float, msgspec.Meta(ge=0, le=2**48)]
+MOST = 2**48
+Amount = Annotated[int, msgspec.Meta(ge=0, le=MOST)]
+Measure = Annotated[float, msgspec.Meta(ge=0, le=MOST)]
 
 
 class Assignment(Record):
@@ -64,6 +65,16 @@ class Report(Message):
     awaited_cores: dict[int, Amount] = msgspec.field(default_factory=dict)  #: By tenant.
 
 
+class MemoryUse(Message):
+    """One process's, with its workers, or the sum for the others. See `tessel.node.budget`."""
+
+    used: Amount = 0
+    charged: Amount = 0  #: With what its running units are expected to reach.
+    busy: Amount = 0  #: How many of these processes run a unit.
+    wanted: Amount = 0  #: By a unit that does not fit,
+    waited: Measure = 0  #: and for how many seconds.
+
+
 class Started(Message):
     booking: int
     devices: list[str]
@@ -76,8 +87,9 @@ class Standing(Message):
     are_wanted: bool
     others_bytes: int  #: What the rest of the node has on the disk,
     most_stored: int  #: and its largest job.
+    others_memory: MemoryUse = msgspec.field(default_factory=MemoryUse)
 
 
 Booked = Claimed | Left | Queued | HandedOver | Released
-FromBranch = Booked | Report
+FromBranch = Booked | Report | MemoryUse
 ToBranch = Started | Standing | JobsEnded | RunsCancelled
