@@ -19,8 +19,8 @@ _LIBRARIES = {"numpy", "scipy", "pandas", "xarray"}
 #: Code that may change what an import finds. Numbers of threads are set anew for each task.
 _BEARS_ON_IMPORTS = re.compile(
     r"""\benvironb?\b(?!\.get\(|(\[|\.setdefault\()["']\w+_NUM_THREADS|\[[^]]*\](?!\s*\S?=))"""
-    r"|\bdel .*environ|putenv|unsetenv|dotenv|\bsys\.(modules|meta_path)|from sys import|addsitedir|__import__"
-    r"|^[ \t]+sys\.path\b",
+    r"|\bdel .*environ|putenv|unsetenv|dotenv|\bsys\.(modules|meta_path)|from sys import"
+    r"|addsitedir|__import__|^[ \t]+sys\.path\b",
     re.MULTILINE,
 )
 _IMPORT_IN_BLOCK = re.compile(rf"^[ \t]+(import|from) .*\b({'|'.join(_LIBRARIES)})\b", re.MULTILINE)
