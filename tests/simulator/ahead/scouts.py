@@ -163,7 +163,7 @@ class Scout:
             inputs = [random.choice(known) if not each or error == "i" else each for each in inputs]
         if error == "a":
             arguments = b"9" + arguments
-        elif error == "k":
+        elif error == "k" and not call.raises:  # Workers look a failure's kind up.
             self._send(Define(0, msgspec.structs.replace(self._run.kinds[kind], code=b"old")))
             kind, at.next_kind = at.next_kind, at.next_kind + 1
         elif error == "p":

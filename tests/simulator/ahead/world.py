@@ -36,7 +36,9 @@ class _Behaviour:
         graph = self._graph
         row = graph.versions.producer[ticket]
         arguments = graph.arguments.data.span(graph.tasks.arguments, row)
-        return programs.decode(graph.kinds[graph.tasks.kind[row]].digest - 1, arguments, graph.inputs(row))
+        return programs.decode(
+            graph.kinds[graph.tasks.kind[row]].digest - 1, arguments, graph.inputs(row)
+        )
 
     def salt(self, call, random):
         return random.randbytes(8) if self._varies and not call.is_constant else b""
@@ -120,9 +122,8 @@ class ScoutedRun(Run):
         counts = graph.count - 1, blobs, graph.next_ticket
         numbers = {version: version for version in named if version not in self.dropped}
         self._position = Position(next(self._syncs) + 1, *counts, numbers, -1 - blobs, counts[2])
-        if not self._is_asking and (
-            not self.scouts or self.world.random.random() < self.world.fickle
-        ):
+        wants_one = not self.scouts or self.world.random.random() < self.world.fickle
+        if wants_one and self.world.habits and not self._is_asking:
             self._is_asking = True
             self._send(ahead.Waiting())
 
