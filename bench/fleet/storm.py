@@ -1,6 +1,7 @@
 """A storm of TLS handshakes: many members share one core, and each asks all the others at once.
 
-Those whose request fails ask again, as a node's units would. Argument: the number of members.
+Those whose request fails ask again, as a node's units would. Arguments: the number of members, and
+optionally the seconds of other work in each turn of a member's loop, as on a crowded node.
 """
 
 import asyncio
@@ -24,7 +25,12 @@ def answer_all(connection):
     connection.on_message = lambda echo: connection.send(Reply(echo.request, b"here"))
 
 
-async def storm(count, credentials):
+def do_other_work(seconds):
+    time.sleep(seconds)
+    asyncio.get_running_loop().call_soon(do_other_work, seconds)
+
+
+async def storm(count, credentials, turn_seconds=0.0):
     doors = [await listen(("127.0.0.1", 0), credentials, Echo, answer_all) for _ in range(count)]
     figures, loop = {"answered": 0, "failed": 0}, asyncio.get_running_loop()
 
@@ -40,6 +46,8 @@ async def storm(count, credentials):
         peers = Peers(credentials)
         for _, port in doors[first:] + doors[:first]:
             ask(peers, port)
+    if turn_seconds:
+        loop.call_soon(do_other_work, turn_seconds)
     began = time.monotonic()
     while figures["answered"] < count**2 and time.monotonic() < began + _LIMIT_SECONDS:
         await asyncio.sleep(0.1)
@@ -49,4 +57,5 @@ async def storm(count, credentials):
 
 with tempfile.TemporaryDirectory() as folder:
     make_certificates(Path(folder, "tls"), ["127.0.0.1"])
-    uvloop.run(storm(int(sys.argv[1]), Credentials(b"key", Path(folder, "tls"))))
+    keys = Credentials(b"key", Path(folder, "tls"))
+    uvloop.run(storm(int(sys.argv[1]), keys, *map(float, sys.argv[2:])))

@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 
 import uvloop
 
-from tessel.net.connection import pulse
+from tessel.net.connection import pulse, pulse_between_reads
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _PULSE_CPU_SECONDS = 0.1
@@ -65,6 +65,7 @@ def run_and_exit(main: Coroutine[Any, Any, None]) -> NoReturn:
         os._exit(0)
 
     _reuse_buffers()
+    pulse_between_reads()
     signal.signal(signal.SIGVTALRM, _pulse_if_safe)
     signal.setitimer(signal.ITIMER_VIRTUAL, _PULSE_CPU_SECONDS, _PULSE_CPU_SECONDS)
     uvloop.run(guarded())
