@@ -41,7 +41,7 @@ from tessel.store.transfer import Transfers
 
 CALL, MESSAGE, FETCH, HANDSHAKE, TASK, TRIP = 60e-6, 20e-6, 150e-6, 3e-3, 500e-6, 5e-3  # Seconds.
 APPEND, APPENDED_BYTE, PAUSE, SILENCE = 20e-3, 50e-9, 1e-3, 6.0
-_CONNECTED_SECONDS, _FIELD = 45, 2200
+_CONNECTED_SECONDS, _FIELD, _UNREAD_BATCHES = 45, 2200, 12
 SPIN_UP, STEP, DIAGNOSE, ADD, RESTART, NOTE, RENAME, COMPUTE, SHOW, REPLAY = range(10)
 _NAMES = "spin_up step diagnose add_to_mean write_restart note_times".split()  # noqa: SIM905
 _NAMES += [f"tessel.{name}" for name in ("on_paths", "compute", "show", "replay")]
@@ -336,7 +336,8 @@ class World:
 
     def _submit(self):
         before = self._script.calls
-        if self._script.taken - self._progress.released < self._options.window:
+        is_heard = len(self._urgent) < _UNREAD_BATCHES and not self._master.is_lagging
+        if is_heard and self._script.taken - self._progress.released < self._options.window:
             if not (batches := list(itertools.islice(self._batches, 8))):
                 self.submitted_at = self.now
                 return
