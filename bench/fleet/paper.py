@@ -304,6 +304,7 @@ class World:
         master.inbox.take_turn(clock)
         master.now = clock()
         step = master.advance()
+        master.is_full = master.has_more_to_do
         self._observer.on_step(step)
         self._owed += MESSAGE * len({host for host, _ in step.to_nodes})
         spent = clock() - self.now

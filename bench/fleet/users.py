@@ -12,7 +12,7 @@ from pathlib import Path
 
 from bench.clusters import TESSEL
 
-USERS = 30
+USERS, _TRIES = 30, 3
 
 
 @contextlib.contextmanager
@@ -20,7 +20,7 @@ def running(cluster, out, user, settings):
     """Keep a script running for the length of a block."""
     os.makedirs(out, exist_ok=True)
     files = _files(out, user)
-    command = [*TESSEL, "run", "--cluster", cluster, "--job", Path(out).name]
+    command = [*TESSEL, "run", "--cluster", cluster, "--job", f"{Path(out).name}-{user}"]
     command += ["--report", files["report"], Path(__file__).with_name("ensemble.py")]
     command.append(json.dumps(settings | {"out": str(files["figures"])}))
     with files["log"].open("a") as log:
@@ -34,12 +34,13 @@ def running(cluster, out, user, settings):
 
 
 def run(cluster, out, user, settings, delay=0.0):
-    """Return the script's figures. If it is killed, it is started again."""
+    """Return the script's figures. If it is killed, it is started again, a few times."""
     time.sleep(delay)
-    launched, status, files = time.time(), -1, _files(out, user)
-    while status < 0:
+    launched, files = time.time(), _files(out, user)
+    for _ in range(_TRIES):
         with running(cluster, out, user, settings) as script:
-            status = script.wait()
+            if (status := script.wait()) >= 0:
+                break
     if status:
         sys.exit(f"{user}'s script failed:\n{files['log'].read_text()[-2000:]}")
     figures = json.loads(files["figures"].read_text()) | json.loads(files["report"].read_text())

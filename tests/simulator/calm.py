@@ -11,7 +11,7 @@ from tests.simulator.world import World
 
 STEP, READER, LIFTED = range(3)
 NODES, CORES = 4, 8
-_KINDS = [Kind("step", 1, b""), Kind("reader", 2, b""), Kind("tessel.compute", 3, b"")]
+KINDS = [Kind("step", 1, b""), Kind("reader", 2, b""), Kind("tessel.compute", 3, b"")]
 
 
 class Script:
@@ -50,7 +50,7 @@ class _Calm(World):
 
 def play(script):
     """Return the seconds that the job took, and its master."""
-    with tempfile.TemporaryDirectory() as folder, mock.patch.object(masters, "KINDS", _KINDS):
+    with tempfile.TemporaryDirectory() as folder, mock.patch.object(masters, "KINDS", KINDS):
         world = _Calm(0, folder, NODES)
         world.program = Program(script.steps, 10**9, varies=False)
         world.store_bytes = 10**10

@@ -200,6 +200,7 @@ class Run(_Dialing):
         self._advancing, self._busy_until = False, self.master.now
         self.master.inbox.take_turn(lambda: self._busy_until)
         step = self.master.advance()
+        self.master.is_full = self.master.has_more_to_do
         self._busy_until += len(step.to_nodes) * self.world.message_seconds
         self.send_all(step)
         for message in step.to_script:

@@ -47,6 +47,28 @@ class Cause(Enum):
         "Move the work between calls into a task. Hand a large argument over once, with"
         " tessel.put.",
     )
+    CALLS = (
+        "slots fill only as fast as the script makes its calls",
+        "Do more in each call, so that there are fewer.",
+    )
+    MASTER = (
+        "the job's master process is busy all the time, and cannot hand out tasks any faster",
+        "Run the script on a machine that has two idle cores, one of them for the master. Or do"
+        " more in each call, so that there are fewer.",
+    )
+    HEADS = (
+        "the heads are slow to record finished tasks, or out of reach",
+        "See `tessel status`. More than half of the heads must be up, on disks that sync quickly.",
+    )
+    RETIRING = (
+        "all tasks are done, and the script is still checking their undeclared uses of files, in"
+        " program order",
+        "Declare the files that tasks read and write.",
+    )
+    RESULTS = (
+        "all tasks are done, and their results are still on their way to the script",
+        "Sync fewer or smaller results. A task can reduce them on the cluster first.",
+    )
     SHORT_TASKS = (
         "calls of {task} are so short that handling them takes longer than running them",
         "Do more in each call. A few milliseconds is enough.",

@@ -5,6 +5,7 @@ from itertools import islice, pairwise
 
 from tessel.core.graph import Graph
 from tessel.core.master import Master
+from tessel.core.tables import WAITING
 
 MIN_LINKS = 4  #: Fewer are not worth calling a chain.
 _SAMPLED_UNITS, _SAMPLED_LINKS, _SAMPLED_INPUTS = 64, 8, 64
@@ -40,6 +41,13 @@ def gathers(graph: Graph, task: int) -> bool:
         )
         for before, link in pairwise(links[1:])
     )
+
+
+def are_new(graph: Graph, rows: range) -> bool:
+    """Say whether most of these calls are on strands that begin among them, and could start."""
+    tasks = graph.tasks
+    heads = [tasks.strand[row] or row for row in rows[:: len(rows) // _SAMPLED_UNITS + 1]]
+    return 2 * sum(head in rows and tasks.state[head] != WAITING for head in heads) > len(heads)
 
 
 def foremost(master: Master) -> int:
