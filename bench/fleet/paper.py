@@ -24,7 +24,7 @@ import msgspec
 import numpy as np
 
 from bench.fleet import expected, studies
-from tessel.client.link import DEFAULT_WINDOW_BYTES
+from tessel.client.window import default_window
 from tessel.core import dispatch
 from tessel.core.hosts import Host
 from tessel.core.master import Master, Spool
@@ -374,7 +374,7 @@ def main():
     parser = argparse.ArgumentParser("python -m bench.fleet.paper", description=__doc__)
     for name, default in ("nodes", 800), ("slots", 64), ("members", 187_500), ("years", 6):
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--window", type=int, default=DEFAULT_WINDOW_BYTES, help="bytes")
+    parser.add_argument("--window", type=int, default=default_window(), help="bytes")
     parser.add_argument("--sum-every", type=int)
     parser.add_argument("--seconds", type=float, default=400, help="of work for each slot")
     parser.add_argument("--speed", type=float, default=1, help="the master's core, over this one")

@@ -69,7 +69,7 @@ def _with_kept_paths(words: list[str]) -> list[str]:
         choices=["take", "redo"],
         help="take the results of a release whose answers have been mended since, or run again",
     ),
-    options.size("--window", "cap the graph's memory, such as 64MB"),
+    options.size("--window", "cap unfinished calls (default: 1/4 of memory, up to 1500MB)"),
     option("--report", type=_json_output, metavar="FILE", help="write the run's figures, as JSON"),
     option("--trace", type=_json_output, metavar="FILE", help="write a timeline, for Perfetto"),
     option("--graph", type=Path, help=SUPPRESS),  # For `tessel graph`.
