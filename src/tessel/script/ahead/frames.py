@@ -1,0 +1,152 @@
+"""Which loops a stack of frames is inside.
+
+The user's loops are constants of the code; see `usercode.gating.turns`. A library's loop cannot be
+seen, so it is assumed wherever a library or a built-in function calls the user's function or a task.
+"""
+
+import ast
+import builtins
+import inspect
+import itertools
+from collections.abc import Iterator
+from types import CodeType, FrameType
+from typing import NamedTuple
+
+from tessel.cpython._calling import place_of
+from tessel.paths.hooks import unwatched
+from tessel.script.tasks import ENTRY
+from tessel.usercode.gating import sources, turns
+from tessel.usercode.gating.syntax import imported_names, root_name, walk
+from tessel.values.modules import is_tessel_file
+
+_RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_COMPREHENSIONS = "<listcomp>", "<setcomp>", "<dictcomp>"
+
+
+class Tag:
+    """Stands for one frame, and keeps none of its variables alive.
+
+    It lies in the frame's `f_trace`, which only debuggers use, and so it can be called.
+    """
+
+    __slots__ = ()
+
+    def __call__(self, *_: object) -> None:
+        pass
+
+
+class Spot(NamedTuple):
+    """An instruction of some code."""
+
+    code: CodeType  #: `place_of` holds while it is alive.
+    is_users: bool = False
+    is_librarys: bool = False
+    name: str = ""  #: Its file and position.
+    bodies: tuple[turns.Loop, ...] = ()  #: The loops whose turn it is in, from the outermost in.
+    heads: tuple[turns.Loop, ...] = ()  #: Those for which it gets the next item.
+    may_be_called_back: bool = False
+    is_resumable: bool = False
+    can_catch: bool = False  #: Its function has the clause for scouts.
+    #: None if it calls the next frame itself. Otherwise it does so only if that has this name.
+    callee: str | None = None
+
+
+#: One run of a loop: the loop or, for a library's, the place that has called it; and their frame.
+Run = tuple[turns.Loop | str, Tag]
+
+
+class Found(NamedTuple):
+    run: Run
+    spot: Spot
+    callback: Tag | None  #: For a library's loop, the frame that is its turn.
+    #: For a generator's or a library's loop: the loops that its turns are handing items to.
+    consumers: tuple[Run, ...]
+
+
+_spots: dict[int, Spot] = {}
+
+
+def spot_of(frame: FrameType) -> Spot:
+    if (spot := _spots.get(place := place_of(frame))) is None:
+        with unwatched:
+            spot = _spots[place] = _look_at(frame.f_code, frame.f_lasti)
+    return spot
+
+
+def tag_of(frame: FrameType) -> Tag:
+    if type(tag := frame.f_trace) is Tag:
+        return tag
+    if frame.f_trace is None:
+        frame.f_trace = tag = Tag()  # type: ignore[assignment]
+        return tag
+    return Tag()  # A debugger has come, so nothing matches any more.
+
+
+def outwards(frame: FrameType | None) -> Iterator[tuple[FrameType, Spot]]:
+    while frame is not None:
+        yield frame, spot_of(frame)
+        frame = frame.f_back
+
+
+def loops_around(innermost: FrameType) -> list[Found]:
+    """Return them from the outermost in."""
+    found: list[Found] = []
+    heads: tuple[Run, ...] = ()
+    caller: tuple[FrameType, Spot] | None = None  # The last of the user's frames.
+    has_library = False  # Since then.
+    for frame, spot in reversed(list(outwards(innermost))):
+        has_library |= spot.is_librarys
+        if caller and spot.may_be_called_back:
+            is_direct = caller[1].callee in (None, spot.code.co_name) or spot.code is ENTRY
+            if has_library or not is_direct:
+                run = caller[1].name, tag_of(caller[0])
+                found.append(Found(run, caller[1], tag_of(frame), heads))
+                heads = ()
+        if spot.is_users:
+            caller, has_library = (frame, spot), False
+            for loop in spot.bodies:
+                found.append(Found((loop, tag_of(frame)), spot, None, heads * spot.is_resumable))
+                heads = ()
+            heads += tuple((loop, tag_of(frame)) for loop in spot.heads)
+    return found
+
+
+def _look_at(code: CodeType, offset: int) -> Spot:
+    file = code.co_filename
+    if is_tessel_file(file) or file.startswith("<frozen importlib"):
+        return Spot(code, may_be_called_back=code is ENTRY)
+    if not sources.is_users(file):
+        return Spot(code, is_librarys=True)
+    line, end_line, column, end = next(itertools.islice(code.co_positions(), offset // 2, None))
+    position = line or 0, column or 0
+    loops = [each for each in code.co_consts if type(each) is turns.Loop and each.has(position)]
+    loops.sort(key=lambda loop: loop.start)
+    is_resumable = bool(code.co_flags & _RESUMABLE)
+    is_function = bool(code.co_flags & inspect.CO_OPTIMIZED) and code.co_name not in _COMPREHENSIONS
+    return Spot(
+        code,
+        is_users=True,
+        name=f"{file}:{line}:{column}:{end}",
+        bodies=tuple(each for each in loops if each.has_in_body(position)),
+        heads=tuple(each for each in loops if not each.has_in_body(position)),
+        may_be_called_back=is_function and not is_resumable,
+        is_resumable=is_resumable,
+        can_catch=any(each is turns.in_function for each in code.co_consts),
+        callee=_callees(file).get((end_line, end), ""),
+    )
+
+
+@sources.of_recent_text
+def _callees(file: str) -> dict[tuple[int | None, int | None], str | None]:
+    """Return `Spot.callee` for each call in a file, by where it ends."""
+    tree = sources.tree_of(file)
+    foreign = imported_names(tree) | vars(builtins).keys()
+    return {
+        (node.end_lineno, node.end_col_offset): (
+            getattr(node.func, "attr", None) or root_name(node.func)
+            if root_name(node.func) in foreign
+            else None
+        )
+        for node in walk(tree)
+        if type(node) is ast.Call
+    }

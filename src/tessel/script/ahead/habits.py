@@ -1,0 +1,86 @@
+"""What has been learned about the script's loops and lines. Scouts inherit it, so it is only guesses."""
+
+import enum
+import zlib
+from collections import Counter
+from dataclasses import dataclass
+
+_MOST_SCORE, _STRIKE = 64, 2
+_IDLE_TURNS = 4  # They earn a chain its first new try. Each further try takes four times as many.
+_LEAST_WASTE = 4  # Attempts from one line.
+_MEMORY = 256  # Calls from one line, after which the older ones count half.
+
+
+class Rung(enum.IntEnum):
+    """How a spine gets from one turn of a loop to the next. A loop climbs when that proves wrong."""
+
+    LEAVE = 0  #: It skips the rest of the turn.
+    CARRY = 1  #: It runs the rest on an earlier turn's values, so that counters and draws advance.
+    CHAIN = 2  #: It does not: each turn needs the last one's results.
+
+
+@dataclass(eq=False, slots=True)
+class Habit:
+    """Of one loop of the text, or of one place where a library loops."""
+
+    number: int  #: The same in every process.
+    may_end: bool  #: Any turn could be its last.
+    is_hidden: bool  #: It is inside a library, and may not be a loop at all.
+    rung: Rung = Rung.LEAVE
+    score: int = 0
+    has_turned: bool = False
+    goes_on: bool = False  #: Its turns make calls after a wait, so they need finishers.
+    idle_turns: int = 0  #: In a row, as a chain, while most slots stood empty.
+    retries: int = 0
+    pause: float = 0.0  #: Seconds. It grows with each spine that finds nothing new.
+    paused_until: float = 0.0
+
+    def credit(self) -> None:
+        self.score = min(self.score + 1, _MOST_SCORE)
+
+    def strike(self) -> bool:
+        """Scouts have got one of its turns wrong. Return whether it climbs."""
+        self.score -= _STRIKE
+        if has_climbed := self.score < 0:
+            self.rung, self.score = Rung(min(self.rung + 1, Rung.CHAIN)), 0
+        return has_climbed
+
+    def note_chained_turn(self, *, is_idle: bool) -> None:
+        self.idle_turns = (self.idle_turns + 1) * is_idle
+        if self.idle_turns > _IDLE_TURNS ** (self.retries + 1):
+            self.rung, self.score, self.idle_turns = Rung.CARRY, 0, 0
+            self.retries += 1
+
+
+class Record:
+    """How often each line's attempts are wanted.
+
+    A finisher has not seen the results of earlier turns. So after `if score > best`, say, it makes
+    calls that the script will not.
+    """
+
+    def __init__(self) -> None:
+        self._made, self._wasted = Counter[int](), Counter[int]()
+
+    def note_made(self, line: int) -> None:
+        self._made[line] += 1
+        if self._made[line] > _MEMORY:
+            self._made[line] //= 2
+            self._wasted[line] //= 2
+
+    def note_wasted(self, lines: list[int]) -> bool:
+        """Return whether scouts should act otherwise from now on."""
+        before = [(self.is_doubtful(each), self.is_unlikely(each)) for each in lines]
+        self._wasted.update(lines)
+        return before != [(self.is_doubtful(each), self.is_unlikely(each)) for each in lines]
+
+    def is_doubtful(self, line: int) -> bool:
+        return self._wasted[line] >= max(_LEAST_WASTE, self._made[line] // 2)
+
+    def is_unlikely(self, line: int) -> bool:
+        """Whether its attempts are so seldom wanted that nothing should be built on them."""
+        return self._wasted[line] >= max(_LEAST_WASTE, 2 * self._made[line])
+
+
+def number_of(text: str) -> int:
+    return zlib.crc32(text.encode(errors="surrogatepass"))

@@ -1,0 +1,307 @@
+"""The two kinds of scout.
+
+A *spine* makes each turn's calls up to its first wait, and then skips to the next turn. If the
+loop's turns are known to make more calls after that, it first forks a *finisher*, which waits for
+the true values and runs the rest of that one turn.
+"""
+
+import sys
+from types import FrameType
+from typing import TYPE_CHECKING, NoReturn
+
+from tessel.protocol.ahead import NO_KIND, Give, Mark, Word
+from tessel.script.ahead.ending import end_scout, limit_computing, trace
+from tessel.script.ahead.habits import Rung
+from tessel.script.ahead.link import ScoutLink, Wait
+from tessel.script.ahead.owners import Owner
+from tessel.script.ahead.roles import Call, Catcher, Knowledge, Role, catcher_of
+from tessel.script.ahead.stack import Moment, Turn, line_of
+from tessel.usercode.gating import turns
+
+if TYPE_CHECKING:
+    from tessel.script.ahead.forking import Forker
+
+_MOST_BARREN = 64  # Turns in a row that a spine leaves with no call made.
+_MOST_DRY = 256  # Calls and waits in one turn, on values that are not the true ones.
+_MOST_REMEMBERED = 1024  # Versions of skipped turns. Each finisher pays for what a spine gathers.
+_PACE_CALLS = 64
+
+
+class Skip(BaseException):
+    """Takes a spine to the end of a turn."""
+
+
+class _Scout(Role):
+    _link: ScoutLink
+
+    def on_call(self, call: Call, frame: FrameType) -> int:
+        limit_computing()
+        super().on_call(call, frame)
+        if not self._is_startable(call):
+            return NO_KIND
+        if (blobs := self._forker.gifts()) is not None:
+            self._link.preface(Give(blobs))
+        return call[0]
+
+    def _is_startable(self, call: Call) -> bool:
+        return self._known.lacking.isdisjoint(call[3])
+
+    def _now(self) -> Moment:
+        return self._link.next_ticket, self._forker.mark_files()
+
+    def _mark(self) -> Mark:
+        return Mark(self._known.label, self._known.record.is_doubtful(line_of(self._known.label)))
+
+    def _after_turns(self, left: list[Turn]) -> None:
+        if self._scope in left:
+            self._end("its turn is over")
+        super()._after_turns(left)
+
+    def _is_scopes(self, loop: turns.Loop | None, frame: FrameType) -> bool:
+        return (loop, frame.f_trace) in (self._scope.loop.run, *self._scope.loop.consumers)
+
+    def _end(self, why: object) -> NoReturn:
+        try:
+            self._link.flush()
+        finally:
+            end_scout(why)
+
+
+class Finisher(_Scout, Owner):
+    _is_unlikely = False  # Whether it has made a call that the script will hardly make.
+
+    def on_call(self, call: Call, frame: FrameType) -> int:
+        kind = super().on_call(call, frame)
+        self._is_unlikely |= self._known.record.is_unlikely(line_of(self._known.label))
+        return kind
+
+    def on_wait(self, wait: Wait) -> Role | None:
+        limit_computing()
+        if self._is_unlikely:  # It would keep a finisher of a later turn from being forked.
+            self._end("its last call is unlikely")
+        link = self._link
+        self._begin_wait(wait)
+        while not (wait.is_over() or link.is_stalled):
+            if (self._step.verdict is None or link.news) and self._free_turns():
+                standing = self._consider(wait)
+                has_room = standing.scouts < 2 * self._forker.most_scouts()
+                if has_room and not standing.is_ready and (role := self._send_spine(wait, standing)):
+                    return role
+            self._take_news()
+            link.pause(lambda: wait.is_over() or bool(link.news))
+        return None
+
+    def catches(self, loop: turns.Loop | None, frame: FrameType) -> bool:
+        if self._is_scopes(loop, frame) and not isinstance(sys.exception(), GeneratorExit):
+            self._end(sys.exception())
+        return False
+
+
+class Spine(_Scout):
+    def __init__(
+        self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn, parent: int, *, is_in_wait: bool = True,
+    ) -> None:
+        super().__init__(link, forker, known, scope)
+        self._parent = parent
+        self._is_new = is_in_wait  # Its first wait is its parent's.
+        self._leaving: tuple[Turn, Catcher] | None = None
+        self._barren = self._dry = self._unpaced = 0
+        self._skipped: list[Turn] = []  # The stack at the last skip.
+        self._calls: list[Call] = []  # Since then,
+        self._calls_before: list[Call] = []  # and before.
+        self._awaits_own = False  # Whether one of those is of the user's tasks.
+        #: For what skipped turns make, and all that is made from that: the stack at the skip.
+        self._tainted: dict[int | str, list[Turn]] = {}
+        self._taint: list[Turn] | None = None  # That of all calls since the last skip, if any.
+
+    def on_call(self, call: Call, frame: FrameType) -> int:
+        if (kind := super().on_call(call, frame)) != NO_KIND:
+            self._note_call(call)
+        self._unpaced += 1
+        if self._unpaced > _PACE_CALLS:
+            self._unpaced = 0
+            self._link.hold_back()
+        return kind
+
+    def on_wait(self, wait: Wait) -> Role | None:
+        limit_computing()
+        link, is_new, self._is_new = self._link, self._is_new, False
+        if self._leaving:  # A clean-up waits, or a bare `except` has caught it.
+            self._leave(*self._leaving)
+        self._follow(wait.frame)
+        if dry := self._dry_turn():
+            return self._pass(dry, wait)
+        if not is_new:
+            if not self._awaits_own and link.poll(wait, self._known.label).is_ready:
+                link.pause(wait.is_over)
+                if wait.is_over():
+                    return None
+            self._look_for_chain()
+            if not link.is_stalled and (finisher := self._hand_over()):
+                return finisher
+        return self._skip(wait)
+
+    def on_values(self, wait: Wait) -> None:
+        """It gets few that are true."""
+
+    def on_turn(self, loop: turns.Loop, frame: FrameType) -> None:
+        super().on_turn(loop, frame)
+        if self._leaving:
+            self._leave(*self._leaving)
+
+    def on_end(self, loop: turns.Loop, frame: FrameType) -> None:
+        super().on_end(loop, frame)
+        dry = self._dry_turn()
+        if dry and dry.loop.habit.rung is Rung.LEAVE and (catcher := catcher_of(dry, frame)):
+            self._leave(dry, catcher)
+
+    def catches(self, loop: turns.Loop | None, frame: FrameType) -> bool:
+        if isinstance(error := sys.exception(), GeneratorExit):
+            return False
+        if self._leaving:
+            if is_there := self._leaving[1] == (frame, loop):
+                self._leaving = None
+            return is_there
+        # Skipped turns may have left anything undone, so an error says little of later turns.
+        for turn in self._free_turns():
+            if turn.loop.has_gaps and catcher_of(turn, frame) == (frame, loop):
+                trace("drops a turn for", error)
+                if isinstance(error, OSError) and not self._dry_turn():
+                    self._check_file(error.filename)
+                turn.is_dry = turn.is_owned = True
+                self._count_barren()
+                return True
+        if self._is_scopes(loop, frame):
+            self._end(error)
+        return False
+
+    def _is_startable(self, call: Call) -> bool:
+        if self._leaving or self._dry_turn():
+            self._dry += 1
+            if self._dry > 4 * _MOST_DRY:
+                self._end("it cannot get out of a turn")
+            return False
+        for version in self._known.lacking.intersection(call[3]):
+            self._report_chain(self._tainted.get(version))
+        return super()._is_startable(call)
+
+    def _note_call(self, call: Call) -> None:
+        tainted, first = self._tainted, self._link.next_ticket
+        sources = [*call[3], *self._forker.runtime.updated_paths()]
+        taint = next((tainted[each] for each in sources if each in tainted), None)
+        self._taint = taint if self._taint or not self._calls else None
+        if taint:
+            tainted |= dict.fromkeys(range(first, first + 1 + call[4]), taint)
+        self._calls.append(call)
+        del self._calls[_PACE_CALLS:]
+        self._awaits_own |= not self._known.is_helper(call[1])
+
+    def _look_for_chain(self) -> None:
+        """Calls that read what skipped ones make, or that repeat them, show a chain at no cost."""
+        self._report_chain(self._taint)
+        turned = self._stack.compare(self._skipped)[1]
+        if turned and turned.habit.may_end and self._calls == self._calls_before != []:
+            if not self._forker.has_new_gifts:
+                self._report_chain(self._skipped)
+                if turned.habit.rung is Rung.LEAVE:
+                    self._end("its turns repeat")
+
+    def _check_file(self, name: object) -> None:
+        if isinstance(name, str):
+            self._report_chain(self._tainted.get(f"missing {self._forker.runtime.real(name)}"))
+
+    def _report_chain(self, earlier: list[Turn] | None) -> None:
+        turned = self._stack.compare(earlier)[1] if earlier else None
+        # With no loop around it there is nothing to lose by carrying, which may do.
+        if turned and not turned.habit.retries:
+            self._link.say(Word(self._parent, b"%d" % turned.habit.number))
+            self._end("its turns are a chain")
+
+    def _hand_over(self) -> Role | None:
+        """Fork a finisher if the turn needs one. Return its role in it."""
+        free, self._unpaced = self._free_turns(), 0
+        scope = next((t for t in free if t.loop.habit.goes_on and not t.is_owned), None)
+        most = self._forker.most_scouts()
+        # A finisher's spine must not wait for room that only finishers could make.
+        standing = self._link.hold_back(most if scope and self._scope is self._stack.root else 0)
+        if scope and standing.scouts < 2 * most:
+            return self._forker.fork_finisher(scope)
+        return None
+
+    def _skip(self, wait: Wait) -> None:
+        """Somebody else has the rest of this turn, or it makes no more calls."""
+        turns, known = self._stack.turns, self._known
+        self._count_barren()
+        for turn in turns:
+            turn.is_owned = turn.loop.has_gaps = True
+        self._skipped, self._calls_before, self._calls = turns[:], self._calls, []
+        self._awaits_own, self._taint, self._forker.has_new_gifts = False, None, False
+        dry = self._give_up()
+        if len(self._tainted) > _MOST_REMEMBERED:
+            self._tainted.clear()
+            known.lacking.clear()
+        awaited = wait.fetch.versions if wait.fetch else []
+        made = range(dry.began[0], self._link.next_ticket)[-_MOST_REMEMBERED:]
+        self._tainted |= dict.fromkeys([*made, *awaited], self._skipped)
+        if not self._forker.runtime.are_paths(awaited):
+            known.lacking.update(awaited)
+        self._pass(dry, wait)
+
+    def _give_up(self) -> Turn:
+        """Return the innermost turn that the next one can do without, and stop trusting it."""
+        if not (owned := [turn for turn in self._free_turns() if turn.is_owned]):
+            self._end("no loop is left")
+        owned[-1].is_dry, self._dry = True, 0
+        return owned[-1]
+
+    def _pass(self, dry: Turn, wait: Wait) -> None:
+        """Get past a wait with no true values, by an earlier turn's or by leaving this one."""
+        link, habit, catcher = self._link, dry.loop.habit, catcher_of(dry, wait.frame)
+        link.leave_calls()
+        self._dry += 1
+        # A library gets a function's result, and may not know what to do with a made-up one.
+        if habit.rung is Rung.CARRY or habit.is_hidden or not catcher:
+            if self._dry < _MOST_DRY and (sample := self._known.sample_for(wait)) is not None:
+                if wait.fetch:
+                    link.answer(wait.fetch, sample)
+                if wait.is_over():
+                    return
+        if not catcher:
+            dry.is_dry = dry.is_owned = False
+            self._pass(self._give_up(), wait)
+            return
+        self._leave(dry, catcher)
+
+    def _leave(self, turn: Turn, catcher: Catcher) -> NoReturn:
+        self._leaving = turn, catcher
+        self._link.forget_fetch()
+        raise Skip
+
+    def _dry_turn(self) -> Turn | None:
+        return next((turn for turn in self._stack.turns if turn.is_dry), None)
+
+    def _count_barren(self) -> None:
+        self._barren = 0 if self._calls else self._barren + 1
+        if self._barren > _MOST_BARREN:
+            self._end("its turns make no calls")
+
+    def _after_turns(self, left: list[Turn]) -> None:
+        super()._after_turns(left)
+        if self._leaving and self._leaving[0] in left:
+            self._leaving = None
+        if dry := next((turn for turn in left if turn.is_dry), None):
+            self._forget(dry)
+        has_ended = all(turn.loop is not left[0].loop for turn in self._stack.turns)
+        if has_ended and left[0].loop.has_gaps and not self._dry_turn():
+            self._give_up()  # What follows a loop needs all of its turns.
+
+    def _forget(self, turn: Turn) -> None:
+        """The script will have dealt with that turn's files, and no finisher should copy them."""
+        self._link.leave_calls()
+        runtime = self._forker.runtime
+        paths = runtime.forget_paths(turn.began[0])
+        self._forker.roll_back_files(turn.began[1])
+        for path in paths:
+            self._tainted[path if runtime.exists(path) else f"missing {path}"] = self._skipped
+        for each in self._stack.turns:
+            each.began = each.began if each.is_owned else self._now()
