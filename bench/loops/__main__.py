@@ -4,57 +4,86 @@ The share is max(work / slots, longest chain) over the script's wall time, start
 """
 
 import argparse
+import json
 import re
 import statistics
 import sys
+import tempfile
 from pathlib import Path
 
 from bench.clusters import BenchmarkFailed
 from bench.realistic import runs
 
 SCRIPTS = Path(__file__).with_name("scripts")
+SHAPES = Path(__file__).with_name("shapes") / "shapes.py"
+MEMBERS = re.compile(r'("medium": \(?|== "small" else \(?)(\d+)\b(?!\.)')
 
 
 def main() -> int:
     parser = _parser()
     given = parser.parse_args()
-    scripts = sorted({one for name in given.names for one in given.scripts.glob(f"{name}*.py")})
-    if not scripts:
-        parser.error(f"{given.scripts} has no such script")
+    with tempfile.TemporaryDirectory() as folder:
+        commands = _shapes() if given.shapes else _scripts(given, Path(folder))
+        chosen = {name: commands[name] for name in commands if name.startswith(tuple(given.names))}
+        if not chosen:
+            parser.error("there is no such script")
+        return _time(chosen, given)
+
+
+def _scripts(given: argparse.Namespace, folder: Path) -> dict[str, list[str]]:
+    """Return the command of a copy of each, with as many members as are wanted."""
+    commands = {}
+    for script in sorted(given.scripts.glob("*.py")):
+        text = MEMBERS.sub(lambda at: f"{at[1]}{int(at[2]) * given.times}", script.read_text(), 1)
+        (folder / script.name).write_text(text)
+        commands[script.stem] = [str(folder / script.name), given.size, given.seed]
+    return commands
+
+
+def _shapes() -> dict[str, list[str]]:
+    names = re.findall(r"^def (\w+)\(\):", SHAPES.read_text(), re.MULTILINE)
+    return {name: [str(SHAPES), name] for name in names}
+
+
+def _time(commands: dict[str, list[str]], given: argparse.Namespace) -> int:
     shares = []
-    for script in scripts:
-        right, best = _line_by_line(script, given)
+    for name, words in commands.items():
+        right, best = _line_by_line(words, given)
         try:
-            run = _on_tessel(script, given)
+            run, remark = _on_tessel(words, given)
             run.answer.check(right)
         except runs.OutOfTime as error:
-            print(f"{script.stem}: {error}: share under {best / given.timeout:.2f}", flush=True)
+            print(f"{name}: {error}: share under {best / given.timeout:.2f}", flush=True)
         except BenchmarkFailed as error:
-            print(f"{script.stem}: FAILED: {error}", flush=True)
+            print(f"{name}: FAILED: {error}", flush=True)
         else:
             shares.append(best / run.seconds)
-            print(f"{script.stem}: right, {run.seconds:.1f} s, share {shares[-1]:.3f}", flush=True)
-    missing = len(scripts) - len(shares)
+            print(f"{name}: right, {run.seconds:.1f} s, share {shares[-1]:.3f}{remark}", flush=True)
+    missing = len(commands) - len(shares)
     print(f"median share {statistics.median(shares + [0] * missing):.3f}")
     return bool(missing)
 
 
-def _line_by_line(script: Path, given: argparse.Namespace) -> tuple[runs.Answer, float]:
+def _line_by_line(words: list[str], given: argparse.Namespace) -> tuple[runs.Answer, float]:
     """Return the right answer, and the least seconds that the sleeps could take."""
     with runs.empty_folder() as folder:
         variables = {"PYTHONPATH": str(runs.ORACLE), "BAR_PAUSE": "0"}
-        run = runs.run_in([sys.executable, script, given.size, given.seed], folder, variables, None)
+        run = runs.run_in([sys.executable, *words], folder, variables, None)
     said = dict(re.findall(r"^(work|path) ([\d.]+)$", run.stderr, re.MULTILINE))
     return run.answer, max(float(said["work"]) / given.slots, float(said["path"]))
 
 
-def _on_tessel(script: Path, given: argparse.Namespace) -> runs.Run:
+def _on_tessel(words: list[str], given: argparse.Namespace) -> tuple[runs.Run, str]:
     with runs.cluster_of(given.tessel, given.slots) as cluster, runs.empty_folder() as folder:
-        command = [given.tessel, "run", "--cluster", cluster, "--quiet", script]
-        run = runs.run_in([*command, given.size, given.seed], folder, {}, given.timeout)
+        report = folder.with_name("report.json")
+        command = [given.tessel, "run", "--cluster", cluster, "--quiet", "--report", report]
+        variables = {"TESSEL_AHEAD": "" if given.without_scouts else "1"}
+        run = runs.run_in([*command, *words], folder, variables, given.timeout)
+        figures = json.loads(report.read_text())
     if given.stderr:
-        print(run.stderr, end="")
-    return run
+        print(run.stderr, figures, sep="")
+    adopted, attempts = (figures.get(f"ahead: {each}", 0) for each in ("adopted", "attempts"))
+    return run, f", {adopted} of {attempts} attempts adopted by {figures['submitted']} calls"
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -62,6 +91,9 @@ def _parser() -> argparse.ArgumentParser:
     add, path = parser.add_argument, runs.absolute
     add("names", nargs="*", default=[""], metavar="NAME", help="how scripts' names start")
     add("--size", choices=["small", "medium"], default="medium")
+    add("--times", type=int, default=1, metavar="K", help="multiplies the medium size's members")
+    add("--shapes", action="store_true", help="time the functions of shapes/shapes.py instead")
+    add("--without-scouts", action="store_true", help="turn run-ahead off")
     add("--slots", type=int, default=32, metavar="N", help="in all (default: 32)")
     add("--seed", default="0", metavar="S", help="for data and durations (default: 0)")
     add("--scripts", type=path, default=SCRIPTS, metavar="DIR", help="others of the same form")

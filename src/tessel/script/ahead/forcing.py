@@ -59,7 +59,9 @@ class Forced(Script):
         """Let a scout go first, and wait until it has ended."""
         self._link.ready()
         is_patient = self.how == "patient"
-        tries = (self._forker.fork_at_call(self._scope, is_patient=is_patient) for _ in range(_TRIES))
+        tries = (
+            self._forker.fork_at_call(self._scope, is_patient=is_patient) for _ in range(_TRIES)
+        )
         if isinstance(scout := next(filter(None, tries), None), Role):
             return scout
         if scout:

@@ -85,7 +85,11 @@ class Finisher(_Scout, Owner):
             if (self._step.verdict is None or link.news) and self._free_turns():
                 standing = self._consider(wait)
                 has_room = standing.scouts < 2 * self._forker.most_scouts()
-                if has_room and not standing.is_ready and (role := self._send_spine(wait, standing)):
+                if (
+                    has_room
+                    and not standing.is_ready
+                    and (role := self._send_spine(wait, standing))
+                ):
                     return role
             self._take_news()
             link.pause(lambda: wait.is_over() or bool(link.news))
@@ -99,7 +103,14 @@ class Finisher(_Scout, Owner):
 
 class Spine(_Scout):
     def __init__(
-        self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn, parent: int, *, is_in_wait: bool = True,
+        self,
+        link: ScoutLink,
+        forker: "Forker",
+        known: Knowledge,
+        scope: Turn,
+        parent: int,
+        *,
+        is_in_wait: bool = True,
     ) -> None:
         super().__init__(link, forker, known, scope)
         self._parent = parent
