@@ -8,12 +8,18 @@ waits    a spine at each wait, which races the script
 """
 
 import threading
+from functools import partial
 from types import FrameType
+from typing import TYPE_CHECKING
 
-from tessel.script.ahead.link import Wait
-from tessel.script.ahead.owners import Script
-from tessel.script.ahead.roles import Call, Role
+from tessel.script.ahead.link import AheadLink, Wait
+from tessel.script.ahead.roles import Call, Knowledge, Role
+from tessel.script.ahead.scouts import Finisher
+from tessel.script.ahead.script import Script
 from tessel.system.own_time import time
+
+if TYPE_CHECKING:
+    from tessel.script.ahead.forking import Forker
 
 _SECONDS = 8.0  # That the script waits for scouts, in all. Their tasks may be waiting for it.
 _EVERY_TIME = 32  # After so many calls or waits, scouts come at powers of two.
@@ -21,9 +27,14 @@ _TRIES = 200
 
 
 class Forced(Script):
-    is_following = True
     how = ""
     _count, _seconds_left = 0, _SECONDS
+
+    def __init__(self, link: AheadLink, forker: "Forker", known: Knowledge) -> None:
+        super().__init__(link, forker, known)
+        link.places, link.on_ahead = [], lambda news: None
+        self.is_following, known.slots = True, _EVERY_TIME // 4
+        Finisher.sends_spines = self.how != "patient"
 
     def on_call(self, call: Call, frame: FrameType) -> int:
         if self.how != "waits" and self._is_due():
@@ -38,16 +49,13 @@ class Forced(Script):
             for turn in self._stack.turns:
                 turn.loop.habit.goes_on = True
             self._dismiss(are_wrong=False)
-            self._known.most_scouts = _EVERY_TIME
-            scout = self._forker.fork_spine(self._scope, is_forced=True)
-            if isinstance(scout, Role):
-                return scout
-            if scout:
-                self._spines[scout.number] = scout, self._scope.loop.habit
+            if isinstance(spine := self._forker.fork_spine(self._scope), Role):
+                return spine
+            self._spines += [spine] if spine else []
         return None
 
-    def stop_following(self) -> None:
-        pass
+    def _stays(self) -> bool:
+        return True
 
     def _is_due(self) -> bool:
         self._count += 1
@@ -58,16 +66,15 @@ class Forced(Script):
     def _send_first(self) -> Role | None:
         """Let a scout go first, and wait until it has ended."""
         self._link.ready()
-        is_patient = self.how == "patient"
-        tries = (
-            self._forker.fork_at_call(self._scope, is_patient=is_patient) for _ in range(_TRIES)
+        fork = partial(self._forker.fork_spine, is_in_wait=False)
+        tries = map(
+            self._forker.fork_finisher if self.how == "patient" else fork, [self._scope] * _TRIES
         )
         if isinstance(scout := next(filter(None, tries), None), Role):
             return scout
         if scout:
             began = time.monotonic()
-            scout.process.wait(self._seconds_left)
+            scout.wait(self._seconds_left)
             self._seconds_left -= time.monotonic() - began
-            scout.kill()
-        self._link.news.clear()
+            scout.kill_family()
         return None

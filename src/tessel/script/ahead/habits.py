@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 _MOST_SCORE, _STRIKE = 64, 2
 _IDLE_TURNS = 4  # They earn a chain its first new try. Each further try takes four times as many.
+_LEAST_PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS = 0.05, 60.0
 _LEAST_WASTE = 4  # Attempts from one line.
 _MEMORY = 256  # Calls from one line, after which the older ones count half.
 
@@ -32,7 +33,7 @@ class Habit:
     goes_on: bool = False  #: Its turns make calls after a wait, so they need finishers.
     idle_turns: int = 0  #: In a row, as a chain, while most slots stood empty.
     retries: int = 0
-    pause: float = 0.0  #: Seconds. It grows with each spine that finds nothing new.
+    pause: float = 0.0  #: Seconds. It grows with each spine that makes no call.
     paused_until: float = 0.0
 
     def credit(self) -> None:
@@ -44,6 +45,11 @@ class Habit:
         if has_climbed := self.score < 0:
             self.rung, self.score = Rung(min(self.rung + 1, Rung.CHAIN)), 0
         return has_climbed
+
+    def note_spine(self, *, has_found: bool, now: float) -> None:
+        pause = min(max(2 * self.pause, _LEAST_PAUSE_SECONDS), _LONGEST_PAUSE_SECONDS)
+        self.pause = 0.0 if has_found else pause
+        self.paused_until = now + self.pause
 
     def note_chained_turn(self, *, is_idle: bool) -> None:
         self.idle_turns = (self.idle_turns + 1) * is_idle
@@ -68,11 +74,11 @@ class Record:
             self._made[line] //= 2
             self._wasted[line] //= 2
 
-    def note_wasted(self, lines: list[int]) -> bool:
+    def note_wasted(self, line: int) -> bool:
         """Return whether scouts should act otherwise from now on."""
-        before = [(self.is_doubtful(each), self.is_unlikely(each)) for each in lines]
-        self._wasted.update(lines)
-        return before != [(self.is_doubtful(each), self.is_unlikely(each)) for each in lines]
+        before = self.is_doubtful(line), self.is_unlikely(line)
+        self._wasted[line] += 1
+        return before != (self.is_doubtful(line), self.is_unlikely(line))
 
     def is_doubtful(self, line: int) -> bool:
         return self._wasted[line] >= max(_LEAST_WASTE, self._made[line] // 2)

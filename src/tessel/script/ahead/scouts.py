@@ -9,11 +9,11 @@ import sys
 from types import FrameType
 from typing import TYPE_CHECKING, NoReturn
 
-from tessel.protocol.ahead import NO_KIND, Give, Mark, Word
+from tessel.protocol.ahead import NO_KIND, Give
+from tessel.script.ahead import words
 from tessel.script.ahead.ending import end_scout, limit_computing, trace
 from tessel.script.ahead.habits import Rung
 from tessel.script.ahead.link import ScoutLink, Wait
-from tessel.script.ahead.owners import Owner
 from tessel.script.ahead.roles import Call, Catcher, Knowledge, Role, catcher_of
 from tessel.script.ahead.stack import Moment, Turn, line_of
 from tessel.usercode.gating import turns
@@ -36,11 +36,12 @@ class _Scout(Role):
 
     def on_call(self, call: Call, frame: FrameType) -> int:
         limit_computing()
-        super().on_call(call, frame)
-        if not self._is_startable(call):
+        if not (place := self._place(call, frame)) or not self._is_startable(call):
+            self._link.place_next(())
             return NO_KIND
         if (blobs := self._forker.gifts()) is not None:
-            self._link.preface(Give(blobs))
+            self._link.say(Give(blobs))
+        self._link.place_next(place, is_doubtful=self._known.record.is_doubtful(line_of(place)))
         return call[0]
 
     def _is_startable(self, call: Call) -> bool:
@@ -48,9 +49,6 @@ class _Scout(Role):
 
     def _now(self) -> Moment:
         return self._link.next_ticket, self._forker.mark_files()
-
-    def _mark(self) -> Mark:
-        return Mark(self._known.label, self._known.record.is_doubtful(line_of(self._known.label)))
 
     def _after_turns(self, left: list[Turn]) -> None:
         if self._scope in left:
@@ -67,32 +65,27 @@ class _Scout(Role):
             end_scout(why)
 
 
-class Finisher(_Scout, Owner):
+class Finisher(_Scout):
     _is_unlikely = False  # Whether it has made a call that the script will hardly make.
+    sends_spines = True
 
     def on_call(self, call: Call, frame: FrameType) -> int:
-        kind = super().on_call(call, frame)
-        self._is_unlikely |= self._known.record.is_unlikely(line_of(self._known.label))
+        if (kind := super().on_call(call, frame)) != NO_KIND:
+            self._is_unlikely |= self._known.record.is_unlikely(line_of(self._stack.place))
         return kind
 
     def on_wait(self, wait: Wait) -> Role | None:
+        """Send a spine through any inner loop that has had none."""
         limit_computing()
         if self._is_unlikely:  # It would keep a finisher of a later turn from being forked.
             self._end("its last call is unlikely")
-        link = self._link
-        self._begin_wait(wait)
-        while not (wait.is_over() or link.is_stalled):
-            if (self._step.verdict is None or link.news) and self._free_turns():
-                standing = self._consider(wait)
-                has_room = standing.scouts < 2 * self._forker.most_scouts()
-                if (
-                    has_room
-                    and not standing.is_ready
-                    and (role := self._send_spine(wait, standing))
-                ):
-                    return role
-            self._take_news()
-            link.pause(lambda: wait.is_over() or bool(link.news))
+        self._follow(wait.frame)
+        free = self._skippable(self._scope, wait) if self.sends_spines else []
+        if free and not free[-1].loop.is_scouted and free[-1].place:
+            if isinstance(spine := self._forker.fork_spine(self._scope), Role):
+                return spine
+            for turn in free:
+                turn.loop.is_scouted = True
         return None
 
     def catches(self, loop: turns.Loop | None, frame: FrameType) -> bool:
@@ -108,15 +101,14 @@ class Spine(_Scout):
         forker: "Forker",
         known: Knowledge,
         scope: Turn,
-        parent: int,
         *,
         is_in_wait: bool = True,
     ) -> None:
         super().__init__(link, forker, known, scope)
-        self._parent = parent
         self._is_new = is_in_wait  # Its first wait is its parent's.
         self._leaving: tuple[Turn, Catcher] | None = None
-        self._barren = self._dry = self._unpaced = 0
+        self._barren = self._dry = self._unpaced = self._found = 0
+        self._habit = (self._free_turns() or [scope])[-1].loop.habit
         self._skipped: list[Turn] = []  # The stack at the last skip.
         self._calls: list[Call] = []  # Since then,
         self._calls_before: list[Call] = []  # and before.
@@ -126,12 +118,12 @@ class Spine(_Scout):
         self._taint: list[Turn] | None = None  # That of all calls since the last skip, if any.
 
     def on_call(self, call: Call, frame: FrameType) -> int:
-        if (kind := super().on_call(call, frame)) != NO_KIND:
-            self._note_call(call)
         self._unpaced += 1
         if self._unpaced > _PACE_CALLS:
             self._unpaced = 0
             self._link.hold_back()
+        if (kind := super().on_call(call, frame)) != NO_KIND:
+            self._note_call(call)
         return kind
 
     def on_wait(self, wait: Wait) -> Role | None:
@@ -143,12 +135,12 @@ class Spine(_Scout):
         if dry := self._dry_turn():
             return self._pass(dry, wait)
         if not is_new:
-            if not self._awaits_own and link.poll(wait, self._known.label).is_ready:
-                link.pause(wait.is_over)
-                if wait.is_over():
-                    return None
             self._look_for_chain()
-            if not link.is_stalled and (finisher := self._hand_over()):
+            if self._awaits_own:  # Even if it has ended, a finisher does the rest sooner.
+                link.hold_back()
+            elif link.obtain(wait, is_patient=False):
+                return None
+            if finisher := self._hand_over():
                 return finisher
         return self._skip(wait)
 
@@ -223,26 +215,26 @@ class Spine(_Scout):
 
     def _report_chain(self, earlier: list[Turn] | None) -> None:
         turned = self._stack.compare(earlier)[1] if earlier else None
-        # With no loop around it there is nothing to lose by carrying, which may do.
         if turned and not turned.habit.retries:
-            self._link.say(Word(self._parent, b"%d" % turned.habit.number))
+            self._link.say(words.write(words.Word.CHAIN, turned.habit.number))
             self._end("its turns are a chain")
 
     def _hand_over(self) -> Role | None:
         """Fork a finisher if the turn needs one. Return its role in it."""
         free, self._unpaced = self._free_turns(), 0
         scope = next((t for t in free if t.loop.habit.goes_on and not t.is_owned), None)
-        most = self._forker.most_scouts()
-        # A finisher's spine must not wait for room that only finishers could make.
-        standing = self._link.hold_back(most if scope and self._scope is self._stack.root else 0)
-        if scope and standing.scouts < 2 * most:
-            return self._forker.fork_finisher(scope)
+        if scope and self._forker.has_room(may_wait=self._scope is self._stack.root):
+            for turn in free:
+                turn.loop.is_scouted = True
+            if isinstance(finisher := self._forker.fork_finisher(scope), Role):
+                return finisher
         return None
 
     def _skip(self, wait: Wait) -> None:
         """Somebody else has the rest of this turn, or it makes no more calls."""
         turns, known = self._stack.turns, self._known
         self._count_barren()
+        self._found += bool(self._calls)
         for turn in turns:
             turn.is_owned = turn.loop.has_gaps = True
         self._skipped, self._calls_before, self._calls = turns[:], self._calls, []
@@ -285,11 +277,15 @@ class Spine(_Scout):
 
     def _leave(self, turn: Turn, catcher: Catcher) -> NoReturn:
         self._leaving = turn, catcher
-        self._link.forget_fetch()
         raise Skip
 
     def _dry_turn(self) -> Turn | None:
         return next((turn for turn in self._stack.turns if turn.is_dry), None)
+
+    def _end(self, why: object) -> NoReturn:
+        if self._scope is self._stack.root:
+            self._link.say(words.write(words.Word.DONE, self._habit.number, self._found))
+        super()._end(why)
 
     def _count_barren(self) -> None:
         self._barren = 0 if self._calls else self._barren + 1
