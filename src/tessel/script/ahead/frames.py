@@ -1,7 +1,7 @@
 """Which loops a stack of frames is inside.
 
 The user's loops are constants of the code; see `usercode.gating.turns`. A library's loop cannot be
-seen, so it is assumed wherever a library or a built-in function calls the user's function or a task.
+seen. One is assumed wherever a library or a built-in function calls the user's function or a task.
 """
 
 import ast
@@ -14,12 +14,12 @@ from typing import NamedTuple
 
 from tessel.cpython._calling import place_of
 from tessel.paths.hooks import unwatched
-from tessel.script.tasks import ENTRY
 from tessel.usercode.gating import sources, turns
 from tessel.usercode.gating.syntax import imported_names, root_name, walk
 from tessel.values.modules import is_tessel_file
 
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_TASK = "_variant.<locals>.call"  # What the script calls, in `script.tasks`.
 _COMPREHENSIONS = "<listcomp>", "<setcomp>", "<dictcomp>"
 
 
@@ -77,7 +77,7 @@ def tag_of(frame: FrameType) -> Tag:
     if type(tag := frame.f_trace) is Tag:
         return tag
     if frame.f_trace is None:
-        frame.f_trace = tag = Tag()  # type: ignore[assignment]
+        frame.f_trace = tag = Tag()
         return tag
     return Tag()  # A debugger has come, so nothing matches any more.
 
@@ -97,7 +97,7 @@ def loops_around(innermost: FrameType) -> list[Found]:
     for frame, spot in reversed(list(outwards(innermost))):
         has_library |= spot.is_librarys
         if caller and spot.may_be_called_back:
-            is_direct = caller[1].callee in (None, spot.code.co_name) or spot.code is ENTRY
+            is_direct = caller[1].callee in (None, spot.code.co_name) or not spot.is_users
             if has_library or not is_direct:
                 run = caller[1].name, tag_of(caller[0])
                 found.append(Found(run, caller[1], tag_of(frame), heads))
@@ -114,7 +114,7 @@ def loops_around(innermost: FrameType) -> list[Found]:
 def _look_at(code: CodeType, offset: int) -> Spot:
     file = code.co_filename
     if is_tessel_file(file) or file.startswith("<frozen importlib"):
-        return Spot(code, may_be_called_back=code is ENTRY)
+        return Spot(code, may_be_called_back=code.co_qualname == _TASK)
     if not sources.is_users(file):
         return Spot(code, is_librarys=True)
     line, end_line, column, end = next(itertools.islice(code.co_positions(), offset // 2, None))

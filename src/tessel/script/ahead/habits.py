@@ -1,4 +1,4 @@
-"""What has been learned about the script's loops and lines. Scouts inherit it, so it is only guesses."""
+"""What has been learned about the script's loops and lines. Each fork inherits it."""
 
 import enum
 import zlib
@@ -13,7 +13,7 @@ _MEMORY = 256  # Calls from one line, after which the older ones count half.
 
 
 class Rung(enum.IntEnum):
-    """How a spine gets from one turn of a loop to the next. A loop climbs when that proves wrong."""
+    """How a spine gets from one turn of a loop to the next. A loop climbs if that is wrong."""
 
     LEAVE = 0  #: It skips the rest of the turn.
     CARRY = 1  #: It runs the rest on an earlier turn's values, so that counters and draws advance.

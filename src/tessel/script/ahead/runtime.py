@@ -1,10 +1,11 @@
 """All that a scout changes in the runtime that it has inherited, apart from its link."""
 
 import os
+import resource
 import threading
-from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
+from tessel.ambient import limits, signals
 from tessel.paths import probes
 from tessel.paths.hooks import unwatched
 from tessel.paths.undeclared.checks import Checker, Stale
@@ -15,7 +16,6 @@ from tessel.trees.tree import READ
 if TYPE_CHECKING:
     from tessel.script.session import Session
 
-_DEEPEST_PART = 4
 
 
 class _Unchecked(Checker):
@@ -31,14 +31,19 @@ class _Unchecked(Checker):
 class Runtime:
     def __init__(self, session: "Session") -> None:
         self._session, self._files = session, session._files
-        self._is_retiring = False
-        self._parts: list[Any] = []  # Those that know the script by its id.
+        self._is_retiring, self._limits = False, dict[int, int]()
+
+    def before_fork(self) -> None:
+        """In the script."""
+        self._limits = {kind: resource.getrlimit(kind)[0] for kind in limits._inherited}
 
     def leave_script(self) -> None:
         """This is a new fork of the script. None of its other threads is here."""
         session, files, here = self._session, self._files, threading.current_thread()
+        for kind, soft in limits._inherited.items():  # The jail has lowered some.
+            if self._limits[kind] == soft:
+                limits._inherited[kind] = resource.getrlimit(kind)[0]
         session.unwind = session.finish = end_scout  # type: ignore[method-assign,assignment]
-        self._parts = [part for part in _parts(session) if "_process" in vars(part)]
         files._shower._is_closed, files._shower._thread = True, here
         staging = files._publisher.staging
         staging.ask = lambda paths, is_due=False: None  # type: ignore[method-assign,misc]
@@ -53,10 +58,10 @@ class Runtime:
         parts = retirer._past, retirer._written, retirer._keepers, retirer._gifts.order
         retirer._new_checker = lambda: _Unchecked(*parts)  # type: ignore[method-assign]
 
-    def after_fork(self) -> None:
-        """Parts that keep out of the script's children must work here as they do in the script."""
-        for part in self._parts:
-            part._process = os.getpid()
+    def give_way(self, niceness: int) -> None:
+        """Lower this scout's priority. Its tasks are not to inherit that."""
+        before = os.nice(0)
+        signals._first_priority += os.nice(niceness) - before
 
     def retire(self) -> None:
         """Do what the retirer's thread would."""
@@ -100,17 +105,3 @@ class Runtime:
     def exists(path: str) -> bool:
         with unwatched:
             return probes.exists(path)
-
-
-def _parts(session: "Session") -> Iterator[Any]:
-    """Yield the objects of Tessel's that a session is made of."""
-    seen, level = {id(session)}, [session]
-    for _ in range(_DEEPEST_PART):
-        found = (each for part in level for each in vars(part).values())
-        level = []
-        for each in found:
-            is_own = type(each).__module__.startswith("tessel.") and type(each).__dictoffset__
-            if is_own and id(each) not in seen:
-                seen.add(id(each))
-                level.append(each)
-        yield from level

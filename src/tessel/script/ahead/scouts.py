@@ -133,7 +133,8 @@ class Spine(_Scout):
             self._leave(*self._leaving)
         self._follow(wait.frame)
         if dry := self._dry_turn():
-            return self._pass(dry, wait)
+            self._pass(dry, wait)
+            return None
         if not is_new:
             self._look_for_chain()
             if self._awaits_own:  # Even if it has ended, a finisher does the rest sooner.
@@ -142,7 +143,8 @@ class Spine(_Scout):
                 return None
             if finisher := self._hand_over():
                 return finisher
-        return self._skip(wait)
+        self._skip(wait)
+        return None
 
     def on_values(self, wait: Wait) -> None:
         """It gets few that are true."""
@@ -203,11 +205,12 @@ class Spine(_Scout):
         """Calls that read what skipped ones make, or that repeat them, show a chain at no cost."""
         self._report_chain(self._taint)
         turned = self._stack.compare(self._skipped)[1]
-        if turned and turned.habit.may_end and self._calls == self._calls_before != []:
-            if not self._forker.has_new_gifts:
+        is_repeat = self._calls == self._calls_before != [] and not self._forker.has_new_gifts
+        # A `while` loop may only count after its wait. Alone, it is worth carrying through first.
+        if turned and turned.habit.may_end and is_repeat:
+            if len(self._free_turns()) > 1:
                 self._report_chain(self._skipped)
-                if turned.habit.rung is Rung.LEAVE:
-                    self._end("its turns repeat")
+            self._end("its turns repeat")
 
     def _check_file(self, name: object) -> None:
         if isinstance(name, str):
@@ -263,12 +266,13 @@ class Spine(_Scout):
         link.leave_calls()
         self._dry += 1
         # A library gets a function's result, and may not know what to do with a made-up one.
-        if habit.rung is Rung.CARRY or habit.is_hidden or not catcher:
-            if self._dry < _MOST_DRY and (sample := self._known.sample_for(wait)) is not None:
-                if wait.fetch:
-                    link.answer(wait.fetch, sample)
-                if wait.is_over():
-                    return
+        carries = habit.rung is Rung.CARRY or habit.is_hidden or not catcher
+        sample = self._known.sample_for(wait) if carries and self._dry < _MOST_DRY else None
+        if sample is not None:
+            if wait.fetch:
+                link.answer(wait.fetch, sample)
+            if wait.is_over():
+                return
         if not catcher:
             dry.is_dry = dry.is_owned = False
             self._pass(self._give_up(), wait)
