@@ -3,19 +3,21 @@
 import os
 import resource
 import threading
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from tessel.ambient import limits, signals
 from tessel.paths import probes
+from tessel.paths.disk import Disk
 from tessel.paths.hooks import unwatched
+from tessel.paths.placing import Layer, build
 from tessel.paths.undeclared.checks import Checker, Stale
 from tessel.script.ahead.ending import end_scout
 from tessel.system.conditions import Condition
-from tessel.trees.tree import READ
+from tessel.trees import tree
 
 if TYPE_CHECKING:
     from tessel.script.session import Session
-
 
 
 class _Unchecked(Checker):
@@ -26,6 +28,17 @@ class _Unchecked(Checker):
 
     def doubts(self, *_: Any) -> list[Stale]:
         return []
+
+
+def _put_plainly(disk: Disk, path: str, layers: list[Layer], guarded: bool) -> None:
+    """The script merges a task's files with what others have done. Here that would be itself."""
+    if f"{os.getcwd()}/".startswith(f"{path}/"):
+        Disk.put(disk, path, layers, guarded)
+        return
+    tree.remove(path)
+    if layers[0].content.items or len(layers) > 1:
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        build(path, layers, disk.old_content(path))
 
 
 class Runtime:
@@ -49,7 +62,7 @@ class Runtime:
         staging.ask = lambda paths, is_due=False: None  # type: ignore[method-assign,misc]
         for table in session._link.staged, staging._asked, staging.written:
             table.clear()
-        files._disk._draft += ".scout"
+        files._disk.put = partial(_put_plainly, files._disk)  # type: ignore[method-assign]
         retirer = files.retirer
         retirer._queue.clear()
         retirer._failures.clear()
@@ -90,7 +103,7 @@ class Runtime:
 
     def updated_paths(self) -> list[str]:
         """Return those that the call which was described last both reads and writes."""
-        return [name.real for _, name, mode in self._files._describer.writes if mode & READ]
+        return [name.real for _, name, mode in self._files._describer.writes if mode & tree.READ]
 
     def are_paths(self, versions: list[int]) -> bool:
         """A call describes a path in the same way whether or not the script has synced it."""
