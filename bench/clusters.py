@@ -1,5 +1,6 @@
 """The cluster that a benchmark runs on."""
 
+import os
 import subprocess
 import sys
 from collections.abc import Iterator, Sequence
@@ -33,6 +34,7 @@ def live_nodes(path: Path) -> list[NodeState]:
 
 
 def _tessel(*words: str) -> None:
-    done = subprocess.run([*TESSEL, *words], capture_output=True, text=True)
+    env = os.environ | {"TESSEL_RESTART": "no"}  # A node that a benchmark kills stays dead.
+    done = subprocess.run([*TESSEL, *words], capture_output=True, text=True, env=env)
     if done.returncode:
         raise BenchmarkFailed(f"tessel {words[0]} failed:\n{done.stderr}")

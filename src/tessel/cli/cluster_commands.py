@@ -1,5 +1,7 @@
 """Commands that start, show and stop a cluster."""
 
+import argparse
+import os
 import sys
 import time
 from pathlib import Path
@@ -24,11 +26,18 @@ from tessel.system.errors import ClusterError
     number("--heads", among=range(1, 10), help="1 or 3; any with --etcd (default: 3 with --hosts)"),
     option("--hosts", type=Path, metavar="FILE", help="use these machines, over ssh"),
     flag("--slurm", "use this Slurm allocation"),
+    option(
+        "--restart",
+        action=argparse.BooleanOptionalAction,
+        help="start a member again when it dies (default: $TESSEL_RESTART, or yes)",
+    ),
     *options.FOUNDATION,
 )
 def up(directory: Path, hosts: Path | None, **given: Any) -> None:
     """Start a cluster, or those of its members that are not running."""
     site = site_etcd(*map(given.pop, ("etcd", "etcd_ca", "etcd_cert", "etcd_key", "etcd_login")))
+    if given["restart"] is None:
+        given["restart"] = _restart_by_variable()
     wishes = Wishes(hosts=read_hosts(hosts) if hosts else None, site_etcd=site, **given)
     cluster = Cluster(directory)
     state, trouble = bring_up(cluster, wishes)
@@ -39,6 +48,13 @@ def up(directory: Path, hosts: Path | None, **given: Any) -> None:
     if trouble:
         sys.stdout.flush()
         raise ClusterError(f"{trouble}\nMend them and run `tessel up`, or drain their nodes.")
+
+
+def _restart_by_variable() -> bool | None:
+    word, meanings = os.environ.get("TESSEL_RESTART", ""), {"": None, "yes": True, "no": False}
+    if word not in meanings:
+        raise ClusterError(f"TESSEL_RESTART is {word!r}; set it to yes or no")
+    return meanings[word]
 
 
 def _say_what_stays(cluster: Cluster, wishes: Wishes, ready: list[NodeState]) -> None:

@@ -23,6 +23,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from tessel.launch import logs, processes, templates
+from tessel.launch.keeper import keep_alive
 from tessel.launch.network import own_address
 from tessel.launch.resources import share, share_of_gpus, usable_cores, usable_memory
 from tessel.launch.supervisor import Members, fork, run_step, supervise
@@ -125,7 +126,15 @@ def _serve_forked(cluster: Cluster, plan: HeadPlan | NodePlan, **manner: Any) ->
 
 
 def _serve_planned(cluster: Cluster, name: str) -> None:
-    _serve_forked(cluster, cluster.settings().members[name])
+    def run() -> None:
+        _serve_forked(cluster, cluster.settings().members[name])
+
+    if not cluster.settings().restart:
+        return run()
+    try:
+        keep_alive(cluster, name, run, to_log_file=True)
+    except ClusterError as error:
+        sys.exit(str(error))
 
 
 def _supervise(cluster: Cluster, owner: int) -> None:

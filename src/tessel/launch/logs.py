@@ -16,11 +16,15 @@ _CHECK_SECONDS = 10.0
 
 def redirect_output(log_file: Path) -> None:
     """Send this process's output, and its children's, to a file that is kept short."""
+    append_output(log_file)
+    threading.Thread(target=_keep_short, args=[log_file], name="log", daemon=True).start()
+
+
+def append_output(log_file: Path) -> None:
     log_file.parent.mkdir(mode=0o700, exist_ok=True)
     with log_file.open("ab") as file:
         os.dup2(file.fileno(), 1)
         os.dup2(file.fileno(), 2)
-    threading.Thread(target=_keep_short, args=[log_file], name="log", daemon=True).start()
 
 
 def tail(cluster: Cluster, name: str, lines: int, containing: str = "") -> list[str]:

@@ -39,6 +39,7 @@ class Wishes:
     data: str | None = None
     hosts: list[Machine] | None = None
     slurm: bool = False
+    restart: bool | None = None
 
 
 def launcher_of(cluster: Cluster) -> Launcher:
@@ -64,6 +65,8 @@ def plan(cluster: Cluster, wishes: Wishes) -> Settings:
         settings = _move(replace(settings, allocation=job, addresses=addresses), machines, running)
     if kind == "ssh" and not settings.directory:
         settings = replace(settings, directory=str(cluster.path))
+    if wishes.restart is not None:
+        settings = replace(settings, restart=wishes.restart)
     return replace(settings, nodes=_plan_nodes(settings, machines, wishes))
 
 

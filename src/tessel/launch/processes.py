@@ -2,6 +2,7 @@
 
 A running member holds a lock on its file in the cluster's run/ folder. The kernel drops the lock
 however the process ends, so neither a stale file nor a reused process id can pass for a member.
+Its keeper, if it has one, holds another; see `tessel.launch.keeper`.
 """
 
 import contextlib
@@ -64,6 +65,18 @@ def claim(cluster: Cluster, name: str, role: str, data_dir: Path) -> None:
     os.write(descriptor, msgspec.json.encode(process))
 
 
+def claim_keeper(cluster: Cluster, name: str) -> None:
+    """Mark this process as a member's keeper. One that waits to start it again gives way."""
+    path = _keeper_file(cluster, name)
+    path.parent.mkdir(mode=0o700, exist_ok=True)
+    if not is_running(cluster, name):
+        _await_unlocked(_signal_holders([path], signal.SIGTERM))
+    if (descriptor := lock(path)) is None:
+        raise ClusterError(f"{name} of the cluster {cluster.path} is already running")
+    os.ftruncate(descriptor, 0)
+    os.write(descriptor, msgspec.json.encode({"pid": os.getpid()}))
+
+
 def claim_gpus(cluster: Cluster, wanted: tuple[str, ...]) -> tuple[str, ...]:
     """Hold those that no other node of this machine has, for as long as this process lives."""
     # Slurm may number each allocation's devices from 0.
@@ -112,6 +125,7 @@ def drop_stale_addresses(cluster: Cluster) -> None:
 def forget(cluster: Cluster, name: str) -> None:
     """Drop the trace of a member that has left for good."""
     _run_file(cluster, name).unlink(missing_ok=True)
+    _keeper_file(cluster, name).unlink(missing_ok=True)
 
 
 def stop(cluster: Cluster, names: Collection[str] | None = None) -> None:
@@ -119,8 +133,11 @@ def stop(cluster: Cluster, names: Collection[str] | None = None) -> None:
     found = _processes(cluster)
     found = found if names is None else {name: found[name] for name in found.keys() & names}
     for role in "node", "head":
+        chosen = [name for name in found if found[name].role == role]
+        # Keepers come first, or they would take a SIGKILL for a death.
+        files = [file(cluster, name) for file in (_keeper_file, _run_file) for name in chosen]
         for number in signal.SIGTERM, signal.SIGKILL:
-            _signal_and_wait(cluster, [name for name in found if found[name].role == role], number)
+            _await_unlocked(_signal_holders(files, number))
     check_stopped(cluster, found.keys() & local_processes(cluster).keys())
 
 
@@ -143,15 +160,16 @@ def _processes(cluster: Cluster) -> dict[str, Process]:
     return found
 
 
-def _signal_and_wait(cluster: Cluster, names: list[str], number: int) -> None:
+def _signal_holders(files: list[Path], number: int) -> list[Path]:
+    """Return the files whose holders have had the signal."""
     signalled = []
-    for name in names:
+    for file in files:
         with contextlib.suppress(OSError):  # It has ended, or is not ours to signal.
-            if pid := _holder(_run_file(cluster, name)):
+            if pid := _holder(file):
                 os.kill(pid, number)
-                signalled.append(name)
+                signalled.append(file)
                 os.kill(pid, signal.SIGCONT)
-    await_end(cluster, signalled)
+    return signalled
 
 
 def _holder(path: Path) -> int | None:
@@ -174,10 +192,19 @@ def _holder(path: Path) -> int | None:
 
 def await_end(cluster: Cluster, names: list[str]) -> list[str]:
     """Return those that still run."""
+    left = _await_unlocked([_run_file(cluster, name) for name in names])
+    return [file.stem for file in left]
+
+
+def _await_unlocked(files: list[Path]) -> list[Path]:
     deadline = time.monotonic() + _STOP_SECONDS
-    while (names := [n for n in names if is_running(cluster, n)]) and time.monotonic() < deadline:
+    while (files := [*filter(is_locked, files)]) and time.monotonic() < deadline:
         time.sleep(0.01)
-    return names
+    return files
+
+
+def _keeper_file(cluster: Cluster, name: str) -> Path:
+    return cluster.path / "run" / f"{name}.keeper"
 
 
 def _run_file(cluster: Cluster, name: str) -> Path:

@@ -115,6 +115,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     directory: str | None = None  #: Where ssh put this one on other machines, however it is named.
     owner: int | None = None  #: The account that made it. Unknown before 0.4.0.
     credential: Credential | None = None
+    restart: bool = True  #: Whether `up` gives each member a keeper.
     supply: Supply | None = None  #: Only an embedded cluster has one.
 
     @property
