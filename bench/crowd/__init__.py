@@ -1,0 +1,1 @@
+"""Many jobs at once on small nodes. See `__main__.py`."""
