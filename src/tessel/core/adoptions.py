@@ -133,7 +133,9 @@ class Adoptions:
     def _recall(self, case: _Case, tasks: list[int], holders: dict[int, Unit]) -> None:
         """Give up the units that have these tasks, if the offer is ahead of them."""
         rivals = {holders.get(task): None for task in tasks}
-        is_ahead = all(u and not (u.pieces or u.crew) and u.sent_at > case.began for u in rivals)
+        is_ahead = all(
+            u and not (u.pieces or u.chains or u.crew) and u.sent_at > case.began for u in rivals
+        )
         if is_ahead and self._recalled.isdisjoint(tasks) and self._judge(case) is _Verdict.ADOPT:
             self._recalled.update(tasks)
             for unit in filter(None, rivals):

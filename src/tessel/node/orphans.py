@@ -50,7 +50,7 @@ class Heir:
     """The job's present session."""
 
     send: Callable[[Message], None]
-    store: Callable[[int, Finished, Attempt], None]
+    store: Callable[[int, Finished, Attempt], object]
 
 
 @dataclass(eq=False)

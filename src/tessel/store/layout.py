@@ -9,6 +9,8 @@ from tessel.protocol.work import LARGE_BYTES, Part
 
 PAGE_BYTES = 4096
 ALIGNMENT = 64
+#: Versions up to this size may share an extent of at most that; see `node.sharing`.
+SHARED_BYTES, SHARED_EXTENT_BYTES = 16 * 1024, 128 * 1024
 
 
 def _round_up(size: int, step: int) -> int:

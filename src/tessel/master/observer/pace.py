@@ -40,7 +40,7 @@ class Pace:
         self.submitted = graph.count - 1 - self._helpers
         self.skipped = graph.skipped - self._skipped_helpers
         self.done = max(0, self.submitted - unfinished - self._count_failed())
-        workers = sum(unit.pieces or 1 for unit in dispatcher.units.values())
+        workers = sum(unit.pieces or unit.chains or 1 for unit in dispatcher.units.values())
         self.running = min(workers, dispatcher.placement.cores, unfinished)
         self.waiting = unfinished - self.running
         self._measure_underway()
@@ -97,7 +97,11 @@ class Pace:
             # Slots that have just filled, as after a task that all others needed, stay full.
             self.seconds_left = self._mind_chains(work / max(occupied / period, self.running))
             oldest = next(iter(self._master.dispatcher.units.values()), None)
-            if oldest and now - oldest.sent_at > _OVERDUE * (typical + self.seconds_left):
+            if (
+                oldest
+                and oldest.cores
+                and now - oldest.sent_at > _OVERDUE * (typical + self.seconds_left)
+            ):
                 self.seconds_left = None  # A task that is unlike the others may take any time.
 
     def _mind_chains(self, seconds: float) -> float:

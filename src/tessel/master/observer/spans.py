@@ -47,6 +47,7 @@ class Spans:
         node.free_since[timed.pid] = max(free_since, began + timed.busy_seconds)
         # Tasks that were handed over ahead of the rest of their unit have no time of sending.
         delay = max(0.0, began - max(unit.sent_at, free_since)) if unit.sent_at else 0.0
+        delay *= not unit.is_toured  # Its worker had other turns meanwhile.
         return Span(unit, outcome, name, began, delay, is_first=not free_since)
 
     def by_worker(self, span: Span, now: float) -> Iterator[Span]:
