@@ -95,7 +95,9 @@ async def watch(script, fleet, machines, options):
             fleet.counts["deaths"] += 1
         if fleet.now > shown_at + 10:
             shown_at, busy = fleet.now, fleet.busy / fleet.slots
-            print(f"s={shown_at - began:.0f} busy={busy:.0%} master_cpu_s={seconds:.1f}", flush=True)
+            print(
+                f"s={shown_at - began:.0f} busy={busy:.0%} master_cpu_s={seconds:.1f}", flush=True
+            )
     return seconds
 
 
@@ -146,7 +148,9 @@ async def measure(folder, options):
         "share_of_achievable_pct": 100 * ideal / seconds,
         "master_us_a_call": 1e6 * master_seconds / (options.members * (2 * options.years + 2)),
     }
-    print(json.dumps(dict(fleet.counts) | {name: round(value, 1) for name, value in figures.items()}))
+    print(
+        json.dumps(dict(fleet.counts) | {name: round(value, 1) for name, value in figures.items()})
+    )
 
 
 def main():

@@ -35,7 +35,9 @@ def share_extents(finished: Finished) -> None:
     taken = {entry[1] for entry in modest}
     kept = {old: new for new, old in enumerate(at for at in range(len(parts)) if at not in taken)}
     new_parts = [parts[old] for old in kept]
-    stored = [(entry[0], kept[entry[1]], *entry[2:]) for entry in outcome.stored if entry[1] in kept]
+    stored = [
+        (entry[0], kept[entry[1]], *entry[2:]) for entry in outcome.stored if entry[1] in kept
+    ]
     for group in groups.values():
         data = bytearray()
         for version, index, _, size, digest in group:
