@@ -25,14 +25,16 @@ import numpy as np
 
 from bench.fleet import expected, studies
 from tessel.client.window import default_window
-from tessel.core import dispatch
+from tessel.core import tours
 from tessel.core.hosts import Host
 from tessel.core.master import Master, Spool
 from tessel.master.observer import Observer
 from tessel.node.attempts import Attempt
 from tessel.node.bundles import Bundles
+from tessel.node.tours import Tours
 from tessel.protocol import nodes, script
 from tessel.protocol.heads import Departures, JobRecord, Member
+from tessel.protocol.tours import Hurry, Relieve
 from tessel.protocol.work import SMALL_BYTES, Body, Define, Finished, Kind, Outcome, Part
 from tessel.store.disk import Disk
 from tessel.store.layout import Allocator
@@ -96,14 +98,21 @@ class Node:
         self.host = Host(Member(str(number), str(number), ("paper", number), slots, 2**40))
         self._send, self._pack, self._peers = partial(world.to_master, self.host), 0, {}
         self._bundles = Bundles(self._send, self._store, world.later)
+        self._tours = Tours(self._send, self._store, world.later, self._book, self._count_cores)
+        self._slots, self._fetching, self._cancelled = slots, 0, set()
         self.is_alive, self._partner, self._running = True, None, set()
 
     def on_message(self, message):
         match message:
+            case nodes.Run() if message.tour:
+                self._world.counts["units"] += 1
+                self._tours.take(Attempt.whole(message, 1, {}))
+            case Relieve() | Hurry():
+                self._tours.on_order(message)
             case nodes.Run():
                 self._world.counts["units"] += 1
-                for run, _ in self._bundles.unpack(Attempt.whole(message, 1, {})):
-                    self._world.later(self._fetch(run.inputs), partial(self._enqueue, run))
+                for run, attempt in self._bundles.unpack(Attempt.whole(message, 1, {})):
+                    self._book(run, attempt)
             case nodes.Open() | nodes.Seal():
                 if self._pack:
                     self.check_partner()
@@ -112,7 +121,8 @@ class Node:
                 self._allocator = Allocator(self._pack)
                 self._partner = self._world.by_address.get(getattr(message, "partner", None))
             case nodes.Cancel(unit):
-                units = set(self._bundles.cancel(unit))
+                units = {*self._tours.cancel(unit), *self._bundles.cancel(unit)}
+                self._cancelled |= units
                 self._queue = deque(run for run in self._queue if run.unit not in units)
                 self.free += len(self._running & units)
                 self._running -= units
@@ -124,6 +134,7 @@ class Node:
             case nodes.Recall(cores):
                 for _ in range(min(cores, len(self._queue))):
                     self._bundles.detach(unit := self._queue.pop().unit)
+                    self._tours.detach(unit)
                     self._send(nodes.Returned(unit, nodes.Cause.RECALLED))
                     self._world.counts["recalled"] += 1
             case nodes.Hold(pack):
@@ -148,11 +159,21 @@ class Node:
                 counts["handshakes"] += is_new
         return self._core_at - now
 
+    def _count_cores(self):
+        return self._slots, self.free - len(self._queue) - self._fetching
+
+    def _book(self, run, _):
+        self._fetching += 1
+        self._world.later(self._fetch(run.inputs), partial(self._enqueue, run))
+
     def _enqueue(self, run):
-        self._queue.append(run)
+        self._fetching -= 1
+        if run.unit not in self._cancelled:
+            self._queue.append(run)
         self._fill()
 
     def _fill(self):
+        self._tours.fill()
         while self.free and self._queue and self.is_alive:
             self.free -= 1
             run = self._queue.popleft()
@@ -180,7 +201,7 @@ class Node:
             return
         self._running.remove(unit)
         self.free += 1
-        if not self._bundles.hold(unit, finished):
+        if not (self._tours.hold(unit, finished) or self._bundles.hold(unit, finished)):
             self._store(unit, finished, None)
         self._fill()
 
@@ -191,6 +212,7 @@ class Node:
             self._world.stored_at[extents[0]] = self._world.now
             self._send(nodes.Stored(self._pack, self._count, 0))
         self._world.counts["outcomes"] += 1
+        return extents
 
 
 class World:
@@ -382,7 +404,7 @@ def main():
     parser.add_argument("--stepwise", action="store_true", help="no tours, so the master is full")
     options = parser.parse_args()
     if options.stepwise:
-        dispatch.LEAST_CORES = math.inf
+        tours.LEAST_CORES = math.inf
     slots, every = options.nodes * options.slots, options.sum_every or options.years
     size = options.members, options.years, slots, options.seconds, _FIELD
     settings = studies.settings_for(*size, sum_every=every)
