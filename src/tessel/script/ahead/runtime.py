@@ -1,0 +1,120 @@
+"""All that a scout changes in the runtime that it has inherited, apart from its link."""
+
+import os
+import resource
+import threading
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+from tessel.ambient import limits, signals
+from tessel.paths import probes
+from tessel.paths.disk import Disk
+from tessel.paths.hooks import unwatched
+from tessel.paths.placing import Layer, build
+from tessel.paths.undeclared.checks import Checker, Stale
+from tessel.script.ahead.ending import end_scout
+from tessel.system.conditions import Condition
+from tessel.trees import tree
+
+if TYPE_CHECKING:
+    from tessel.script.session import Session
+
+
+class _Unchecked(Checker):
+    """A scout's disk is not the script's, which checks each attempt that it adopts."""
+
+    def stale_reads(self, *_: Any) -> list[Stale]:
+        return []
+
+    def doubts(self, *_: Any) -> list[Stale]:
+        return []
+
+
+def _put_plainly(disk: Disk, path: str, layers: list[Layer], guarded: bool) -> None:
+    """The script merges a task's files with what others have done. Here that would be itself."""
+    if f"{os.getcwd()}/".startswith(f"{path}/"):
+        Disk.put(disk, path, layers, guarded)
+        return
+    tree.remove(path)
+    if layers[0].content.items or len(layers) > 1:
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        build(path, layers, disk.old_content(path))
+
+
+class Runtime:
+    def __init__(self, session: "Session") -> None:
+        self._session, self._files = session, session._files
+        self._is_retiring, self._limits = False, dict[int, int]()
+
+    def before_fork(self) -> None:
+        """In the script."""
+        self._limits = {kind: resource.getrlimit(kind)[0] for kind in limits._inherited}
+
+    def leave_script(self) -> None:
+        """This is a new fork of the script. None of its other threads is here."""
+        session, files, here = self._session, self._files, threading.current_thread()
+        for kind, soft in limits._inherited.items():  # The jail has lowered some.
+            if self._limits[kind] == soft:
+                limits._inherited[kind] = resource.getrlimit(kind)[0]
+        session.unwind = session.finish = end_scout  # type: ignore[method-assign,assignment]
+        files._shower._is_closed, files._shower._thread = True, here
+        staging = files._publisher.staging
+        staging.ask = lambda paths, is_due=False: None  # type: ignore[method-assign,misc]
+        for table in session._link.staged, staging._asked, staging.written:
+            table.clear()
+        files._disk.put = partial(_put_plainly, files._disk)  # type: ignore[method-assign]
+        retirer = files.retirer
+        retirer._queue.clear()
+        retirer._failures.clear()
+        retirer._is_busy, retirer.behind, retirer._changed = False, 0, Condition()
+        retirer._thread = here
+        parts = retirer._past, retirer._written, retirer._keepers, retirer._gifts.order
+        retirer._new_checker = lambda: _Unchecked(*parts)  # type: ignore[method-assign]
+
+    def give_way(self, niceness: int) -> None:
+        """Lower this scout's priority. Its tasks are not to inherit that."""
+        before = os.nice(0)
+        signals._first_priority += os.nice(niceness) - before
+
+    def retire(self) -> None:
+        """Do what the retirer's thread would."""
+        retirer = self._files.retirer
+        if self._is_retiring or not retirer._is_busy:
+            return
+        self._is_retiring = True
+        try:
+            with unwatched:
+                while retirer._is_busy:
+                    retirer._waited_past = retirer._reported  # No failure holds writes back.
+                    retirer._retire(retirer._before_failure())
+        except Exception as error:
+            end_scout(error)
+        finally:
+            self._is_retiring = False
+
+    def forget_paths(self, ticket: int) -> list[str]:
+        """Undo the declared writes of this call and later ones, and return their paths."""
+        files = self._files
+        with files.lock, unwatched:
+            paths = [path for path, each in files._table.entries.items() if each.ticket >= ticket]
+            for path in reversed(paths):
+                files._publisher._abandon(path)
+        return paths
+
+    def updated_paths(self) -> list[str]:
+        """Return those that the call which was described last both reads and writes."""
+        return [name.real for _, name, mode in self._files._describer.writes if mode & tree.READ]
+
+    def are_paths(self, versions: list[int]) -> bool:
+        """A call describes a path in the same way whether or not the script has synced it."""
+        return any(each.version in versions[:1] for each in self._files._table.entries.values())
+
+    @staticmethod
+    def real(path: str) -> str:
+        with unwatched:
+            return os.path.realpath(path)
+
+    @staticmethod
+    def exists(path: str) -> bool:
+        with unwatched:
+            return probes.exists(path)
