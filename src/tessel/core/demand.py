@@ -138,6 +138,7 @@ class Demand:
                 break
             ready.append(task)
         counts = [(task, graph.ready_count / len(ready)) for task in ready]
+        counts += self._dispatcher.ahead.sample_queue()
         excess = {host: host.load - host.member.cores for host in self._hosts.values()}
         for unit in reversed(self._dispatcher.units.values()):
             if unit.was_queued and unit.tasks and unit.host and excess.get(unit.host, 0) > 0:

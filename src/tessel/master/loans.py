@@ -16,6 +16,7 @@ from pathlib import Path
 from tessel.core.hosts import Halt
 from tessel.core.master import Master
 from tessel.core.tables import DONE
+from tessel.protocol.ahead import FAR
 from tessel.protocol.carrying import Stretch
 from tessel.protocol.files import Lend, Loan, Reclaim
 from tessel.protocol.nodes import Read, lent_pack
@@ -39,11 +40,18 @@ class Loans:
         self._evicted: set[int] = set()
         self._checking: set[int] = set()
         self._review_at = 0.0
+        master.ahead.scouts.lend = self.put_far
 
     def put(self, part: Part, loan: Loan) -> None:
         """Supply the next blob."""
         number = self._add(part)
         self._enter(self._graph.blobs.lend(number), number, loan)
+
+    def put_far(self, part: Part, loan: Loan) -> int:
+        """Return a scout's blob. If the file is a private one, no node finds that checksum."""
+        number = self._add(part)
+        self._enter(blob := self._graph.blobs.lend_far(number), number, loan)
+        return blob
 
     def lend(self, order: Lend) -> None:
         version, loan, graph = order.version, order.loan, self._graph
@@ -160,10 +168,11 @@ class Loans:
                 self._master.lineage.need(version)
 
     def _is_in_use(self, version: int) -> bool:
-        graph = self._graph
+        """Attempts don't count. One that finds its file changed is only abandoned."""
+        graph, attempts = self._graph, self._master.ahead.attempts
         if version < 0:
-            return graph.blobs.has_readers(version)
-        return any(graph.tasks.state[task] < DONE for task in graph.readers(version))
+            return version > -FAR and graph.blobs.count_reads(version) > attempts.reads(version)
+        return any(graph.tasks.state[task] < DONE for task in graph.readers(version) if task < FAR)
 
     def _evict(self) -> None:
         """Nodes give up their copies of a file that has been read, but only once: it may be hot."""

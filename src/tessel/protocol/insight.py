@@ -105,3 +105,4 @@ class Snapshot(Message):
     insight: Insight
     failures: list[Failed]  #: Since the last snapshot; only each line's first few.
     lost_nodes: list[str]  #: Since the last snapshot.
+    ahead: int = 0  #: Tasks that have run before their calls, and are in no other count.

@@ -99,8 +99,7 @@ class Scout:
             skipped_to = self._end_of_turn()
         elif not (yield from self._wait(at.awaited, is_patient=True)):
             return
-        for at.step in range(at.step, len(steps)):
-            step, item = steps[at.step]
+        for index, (step, item) in enumerate(steps[at.step :], at.step):
             is_skipped = at.calls < skipped_to or (step != "call" and at.calls == skipped_to)
             if self._random.random() < self._habits.mishap_rate and (yield from self._mishap()):
                 return
@@ -124,7 +123,7 @@ class Scout:
                     return
                 skipped_to = self._end_of_turn()
                 if skipped_to > at.calls and self._habits.has_finishers:
-                    child = replace(at, step=at.step + 1, awaited=wanted)
+                    child = replace(at, step=index + 1, awaited=wanted)
                     self._send(ahead.Forked(Scout(self._run, child, skipped_to).number))
 
     def _end_of_turn(self):

@@ -18,6 +18,7 @@ _MEMORY_TASKS = 3  # With long tasks, the rate is taken over the time of this ma
 class Pace:
     def __init__(self, master: Master) -> None:
         self.submitted = self.done = self.skipped = self.running = self.waiting = 0
+        self.ahead = 0  #: Attempts that have ended, and wait for their calls.
         self.rate = 0.0
         self.seconds_left: float | None = None
         self.is_lower_bound = False  #: That leaves out kinds of task that have never run.
@@ -37,12 +38,15 @@ class Pace:
         self._count_helpers()
         executed = self.done - self.skipped
         unfinished = sum(graph.unfinished) - sum(graph.unfinished[k] for k in self._helper_kinds)
+        attempts = self._master.ahead.attempts
+        guesses = sum(n for k, n in attempts.unfinished().items() if k not in self._helper_kinds)
+        unfinished, self.ahead = unfinished - guesses, attempts.finished
         self.submitted = graph.count - 1 - self._helpers
         self.skipped = graph.skipped - self._skipped_helpers
         self.done = max(0, self.submitted - unfinished - self._count_failed())
         workers = sum(unit.pieces or unit.chains or 1 for unit in dispatcher.units.values())
-        self.running = min(workers, dispatcher.placement.cores, unfinished)
-        self.waiting = unfinished - self.running
+        self.running = min(workers, dispatcher.placement.cores, unfinished + guesses)
+        self.waiting = max(0, unfinished + guesses - len(attempts.bound) - self.running)
         self._measure_underway()
         self._estimate(self.done - self.skipped - executed)
 

@@ -15,6 +15,8 @@ def describe(snapshot: Snapshot) -> str:
     parts = [f"{snapshot.done:,}/{snapshot.submitted:,} done"]
     if snapshot.failed:
         parts.append(f"{snapshot.failed:,} failed")
+    if snapshot.ahead:
+        parts.append(f"{snapshot.ahead:,} run ahead")
     if insight.activity == "window":
         parts.append("window full")
     parts += [f"{snapshot.running:,} running", f"{snapshot.waiting:,} waiting"]
