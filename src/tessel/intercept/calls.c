@@ -388,6 +388,8 @@ static bool is_gpu_daemon(const Endpoint *end) {
 }
 
 int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
+    if (is_viewing())
+        reach_out();
     int result = at_address(NEXT(bind), socket, address.__sockaddr__, size);
     if (result < 0 || !is_viewing())
         return result;
@@ -565,8 +567,10 @@ long syscall(long number, ...) {
         return execve((char *)with[0], (char **)with[1], (char **)with[2]);
     if (number == SYS_fstat || number == SYS_lseek)
         ask_size(with[0], NULL);
-    if (number == SEND_BY_PIDFD && is_viewing())
+    if (number == SEND_BY_PIDFD && is_viewing()) {
+        end_if_speculative();
         add_state(MAY_SIGNAL);
+    }
     Place place;
     long result;
     if (call && is_viewing() && !redirect(call, with, &place, &result))

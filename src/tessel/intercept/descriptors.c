@@ -178,6 +178,10 @@ int fcntl(int file, int command, ...) {
     may_hold_locks |= command == F_SETLK || command == F_SETLKW;
     if ((waits || command == F_SETLK || command == F_OFD_SETLK) && check_lock(file, waits) < 0)
         return -1;
+    if (is_speculative() && (waits || command == F_SETLK || command == F_OFD_SETLK)) {
+        prepare_stream(file);
+        check_speculative_descriptor(file);
+    }
     int result = KERNEL(fcntl, file, command, argument); /* A lock for writing may be refused. */
     return result < 0 && errno == EBADF && reclaim(file) ? KERNEL(fcntl, file, command, argument)
                                                          : result;
@@ -188,6 +192,7 @@ ALIAS(fcntl64, fcntl);
 #define CHANGING(type, name, after, parameters, ...)                                               \
     type name parameters {                                                                         \
         prepare_descriptor(file);                                                                  \
+        check_speculative_descriptor(file);                                                        \
         note_cut(file);                                                                            \
         return after(file, OBSERVED(NEXT(name)(file, __VA_ARGS__), fchmod, file));                 \
     }
@@ -207,6 +212,7 @@ int fchmod(int file, mode_t mode) {
 
 int futimens(int file, const struct timespec times[2]) {
     prepare_descriptor(file);
+    check_speculative_descriptor(file);
     note_cut(file);
     int result = is_jailed() ? KERNEL(utimensat, file, NULL, times, 0)
                              : OBSERVED(NEXT(futimens)(file, times), fchmod, file);

@@ -16,6 +16,7 @@
 #include <stddef.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #ifdef __x86_64__
@@ -104,7 +105,7 @@ static const short harmless[] = {
 static const short ignored[] = {
     SYS_flock, SYS_fsync, SYS_fdatasync, SYS_sync, SYS_syncfs, SYS_sync_file_range, SYS_fchown,
     SYS_fchownat, SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr,
-    SYS_fremovexattr, FCHMODAT_2, SYS_setpriority, SYS_ioprio_set, SYS_sched_setscheduler,
+    SYS_fremovexattr, FCHMODAT_2, SYS_ioprio_set, SYS_sched_setscheduler,
 #ifdef __x86_64__
     SYS_chmod, SYS_chown, SYS_lchown, SYS_utime, SYS_utimes, SYS_futimesat,
 #endif
@@ -174,6 +175,9 @@ static void add_rules(Filter *filter, bool has_scopes) {
     BY_ARGUMENT(SYS_socketpair, 1, 0xf, ALLOWED, SOCK_STREAM, SOCK_SEQPACKET);
     BY_ARGUMENT(SYS_prlimit64, 0, -1, ALLOWED, 0);
     end_if(filter, SYS_prlimit64, FAILS(EPERM));
+    BY_ARGUMENT(SYS_setpriority, 0, -1, IGNORED, PRIO_PGRP, PRIO_USER);
+    BY_ARGUMENT(SYS_setpriority, 1, -1, ALLOWED, 0);
+    end_if(filter, SYS_setpriority, IGNORED);
     BY_ARGUMENT(SYS_sched_setaffinity, 0, -1, ALLOWED, 0);
     end_if(filter, SYS_socket, FAILS(EACCES));
 }

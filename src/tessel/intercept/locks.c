@@ -130,6 +130,8 @@ int flock(int file, int operation) {
      * the file again. The read is checked later, so it is enough to know that no writer has it. */
     if (operation == (LOCK_SH | LOCK_NB) && is_read_in_place(file, &place)) {
         check_lock(file, false);
+        if (is_speculative()) /* Even for a moment, it could be in the script's way. */
+            return 0;
         return KERNEL(flock, file, operation) < 0 ? -1 : KERNEL(flock, file, LOCK_UN);
     }
     char path[PATH_MAX];
@@ -141,12 +143,15 @@ int flock(int file, int operation) {
         return -1;
     if (!(operation & LOCK_UN) && check_lock(file, !(operation & LOCK_NB)) < 0)
         return -1;
+    if (!(operation & LOCK_UN))
+        check_speculative_descriptor(file);
     return KERNEL(flock, file, operation);
 }
 
 int lockf(int file, int command, off_t size) {
     if ((command == F_LOCK || command == F_TLOCK) && check_lock(file, command == F_LOCK) < 0)
         return -1;
+    check_speculative_descriptor(file);
     may_hold_locks = true;
     return NEXT(lockf)(file, command, size);
 }

@@ -147,14 +147,21 @@ int copy_up(Place *place, unsigned use) {
     return 0;
 }
 
-/* For a call that changes a file's attributes. Those of the disk's folders are changed in place,
- * but for modes: see `permissions.c`. */
-int prepare_change(Place *place, int at, const char *path, int following) {
+int prepare_attributes(Place *place, int at, const char *path, int following) {
     if (look(place, at, path, following, LOOKED) < 0 || check_untracked_change(place, 0) < 0)
         return -1;
     if (is_folder(place) && place->side == PRIVATE && !(place->flags & DECLARED))
         add_flags(place->name, COPIED, NULL);
     return place->status.st_mode && !is_folder(place) ? copy_up(place, READ) : 0;
+}
+
+/* For a call that changes a file's attributes. Those of the disk's folders are changed in place,
+ * but for modes: see `permissions.c`. */
+int prepare_change(Place *place, int at, const char *path, int following) {
+    int result = prepare_attributes(place, at, path, following);
+    if (result == 0)
+        check_speculative_attributes(place);
+    return result;
 }
 
 static int claim(Place *place, unsigned flags) {
@@ -222,7 +229,7 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
     if (check_untracked_open(place, flags) < 0)
         return -1;
     if (place->side == OUTSIDE)
-        return check_jailed_open(place, path);
+        return check_special_open(place, path);
     note_peek(OPENED_BY, place);
     open_old_file(place, flags);
     mode_t mode = place->status.st_mode;

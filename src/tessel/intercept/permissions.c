@@ -43,7 +43,10 @@ static int note_mode(const Place *place, mode_t mode) {
 }
 
 int prepare_mode(Place *place, int at, const char *path, int following, mode_t mode) {
-    return prepare_change(place, at, path, following) < 0 ? -1 : note_mode(place, mode);
+    int result = prepare_attributes(place, at, path, following) < 0 ? -1 : note_mode(place, mode);
+    if (result == FOR_KERNEL)
+        check_speculative_attributes(place);
+    return result;
 }
 
 int prepare_mode_by_descriptor(int descriptor, mode_t mode) {

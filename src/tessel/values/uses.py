@@ -84,7 +84,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     patterns: list[str] = []  #: If any, the digest is only of the names that match one.
     given_names: list[str] = []  #: Those in a listed folder that did not come from the disk,
     declared_names: list[str] = []  #: and those that its digest leaves out.
-    changed_ns: int = 0  #: Of a large file: the time of its status, which no copy keeps.
+    changed_ns: int = 0  #: Of a large file, or in a speculative call: the time of its status.
     mode: int = 0  #: Of a file or folder.
     old: Old = Old.NONE
     content: bytes = b""  #: Of an old file that the task was given, packed, unless it is large.
@@ -117,6 +117,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     builds: dict[bytes, str] = {}  #: If this only says which installed programs the task ran.
     #: If this only says that old files went unseen: one, a digest of all, and the attempt's mark.
     vanished: tuple[bytes, str, bytes] | None = None
+    may_ignore_time: bool = False  #: Only compiled code or a library got `time_ns`.
 
     @property
     def is_listing(self) -> bool:

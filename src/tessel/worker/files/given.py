@@ -13,7 +13,7 @@ from tessel.trees import sights, tree
 from tessel.trees.sights import FOLDER, MISSING, Shape, Sight
 from tessel.trees.tree import Packed, Tree
 from tessel.values import locks, origin
-from tessel.values.uses import Deed, Read, Shown, Uses, path_of
+from tessel.values.uses import Deed, Read, Shown, Uses, Write, path_of
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.footprint import is_inside
 from tessel.worker.files.stand_ins import OldFiles
@@ -68,7 +68,7 @@ class Given:
 
     def folders(self, call: Call) -> dict[str, bool]:
         """Return whether a folder is at each path that the script has given a call, or it found."""
-        gifts = [w for each in self.choose(call) if each < 0 for w in self._load(each).writes]
+        gifts = self._from_script(self.choose(call))
         found = {read.path: read.sight for read in self._found_before}
         found |= {write.path: write.sight for write in gifts}
         return {path: sight.shape is Shape.FOLDER for path, sight in found.items()}
@@ -82,7 +82,7 @@ class Given:
     def lay(self, layers: list[int], declared: set[str]) -> None:
         above = frozenset().union(*map(with_parents, declared))
         contents = self._merge([self._load(version) for version in layers])
-        given = (w.path for each in layers if each < 0 for w in self._load(each).writes)
+        given = (write.path for write in self._from_script(layers))
         self.old_files = {
             path: contents.get(path, (None, None)) for path in declared.intersection(given)
         }
@@ -108,7 +108,7 @@ class Given:
                 self._view.statuses.changed[status.st_ino, status.st_ctime_ns] = each.time_ns
             elif status and each.name:
                 self._view.statuses.finer[status.st_ino] = each.time_ns
-        for write in (w for each in layers if each < 0 for w in self._load(each).writes):
+        for write in self._from_script(layers):
             if write.expires and declared.isdisjoint(with_parents(write.path)):
                 self._view.table.mark(write.path, EXPIRING)
             if write.locks and os.path.isfile(private := self._view.root + write.path):
@@ -170,6 +170,11 @@ class Given:
         for path in given:
             (names.add if path in self.sights else names.discard)(os.path.basename(path))
         return names, sorted(map(os.path.basename, given))
+
+    def _from_script(self, layers: list[int]) -> list[Write]:
+        """A scout's gifts are guesses. They count only where the call's reads will be checked."""
+        blobs = [] if self._body.ahead else [each for each in layers if each < 0]
+        return [write for each in blobs for write in self._load(each).writes]
 
     def _give_folder(self, path: str, mode: int, *, has_outputs: bool) -> None:
         is_private = not (self.shows_disk(path) and os.path.isdir(path))
