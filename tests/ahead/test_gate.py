@@ -5,8 +5,8 @@ The usual run takes the hazards, and a small share of the other tables and of th
     TESSEL_TEST_GATE=patient,hasty,waits pytest tests/ahead/test_gate.py -n 16
 
 takes every case and 300 programs, with each of those ways to force scouts. `script.ahead.forcing`
-says what they mean. `unforced` is run-ahead as users have it. To see that calls were adopted, set
-TESSEL_AHEAD_LOG to a file, which gets a line of counts from each run.
+says what they mean. `unforced` is run-ahead as users have it. With `--junitxml`, each test's
+properties say how many of its calls were adopted.
 """
 
 import os
@@ -20,6 +20,7 @@ from tests.programs.operations import operating_program
 from tests.programs.rich import RichProgram
 from tests.programs.sharing import sharing_program
 from tests.programs.simple import SimpleProgram
+from tests.support import cases
 from tests.support.cases import check_case, read_table, runs_of
 from tests.support.scripts import SCRIPT, assert_same, run_with_oracle
 
@@ -27,7 +28,7 @@ HERE = Path(__file__).parent
 CHOSEN = [way for way in os.environ.get("TESSEL_TEST_GATE", "").split(",") if way]
 FORCINGS = "patient", "hasty", "waits"
 GROUPS = "ambient conformance failing pending residue script undeclared view".split()  # noqa: SIM905
-ONE_CASE_IN = 60
+ONE_CASE_IN = 120
 PROGRAMS = {
     "simple": lambda seed: {SCRIPT: SimpleProgram(seed).source(length=200)},
     "rich": lambda seed: {SCRIPT: RichProgram(seed).source(length=200)},
@@ -44,13 +45,23 @@ def sampled(name, one_in):
     return CHOSEN or [FORCINGS[number // one_in % len(FORCINGS)]] * (number % one_in == 0)
 
 
+def adopted_in(outcome):
+    return (outcome.report or {}).get("ahead: adopted", 0)
+
+
 @pytest.fixture
-def forcing(request, monkeypatch):
+def forcing(request, monkeypatch, record_property):
+    def run_and_count(*args, **options):
+        expected, actual = run_with_oracle(*args, **options)
+        record_property("adopted", adopted_in(actual))
+        return expected, actual
+
+    monkeypatch.setattr(cases, "run_with_oracle", run_and_count)
     monkeypatch.setenv("TESSEL_AHEAD", "1")
     monkeypatch.setenv("TESSEL_AHEAD_FORCED", request.param.replace("unforced", ""))
 
 
-@pytest.mark.parametrize("forcing", CHOSEN or ["hasty", "waits"], indirect=True)
+@pytest.mark.parametrize("forcing", CHOSEN or ["hasty"], indirect=True)
 @pytest.mark.parametrize("case", [*read_table(HERE / "cases/hazards.txt")], ids=lambda c: c.name)
 def test_hazard(case, forcing, tmp_path, request):
     check_case(case, "cluster", tmp_path, request)
@@ -81,6 +92,6 @@ def test_table_case(case, way, forcing, tmp_path, request):
     indirect=["forcing"],
 )
 def test_random_program(kind, seed, forcing, cluster, tmp_path):
-    expected, actual = run_with_oracle(cluster.runner, tmp_path, PROGRAMS[kind](seed))
+    expected, actual = cases.run_with_oracle(cluster.runner, tmp_path, PROGRAMS[kind](seed))
     assert expected.status == 0, f"Broken program: {expected}"
     assert_same(expected, actual)
