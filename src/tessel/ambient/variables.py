@@ -106,7 +106,7 @@ def _as_import(load: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:
         try:
             return load(loader, given)
         finally:
-            imported.reads.update(touches.take_reads_since(count))
+            imported.note_reads(loader.name, touches.take_reads_since(count))
             after = both()
             imported.tell(loader.name, *(_only_compiled(e, before, after) for e in (before, after)))
 

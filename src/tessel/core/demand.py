@@ -143,7 +143,7 @@ class Demand:
             if unit.was_queued and unit.tasks and unit.host and excess.get(unit.host, 0) > 0:
                 excess[unit.host] -= unit.cores
                 counts += [] if unit.team else [(unit.tasks[0], 1.0)]
-        if trial := self._dispatcher.trials.waiting:
+        if trial := self._dispatcher.trials.unplaced:
             counts.append((graph.versions.producer[trial.ticket], 1.0))
         waiting: dict[Line, _Waiting] = {}
         for task, count in counts:

@@ -14,6 +14,7 @@ from tessel.ambient.imported import Change
 from tessel.intercept import variables as touches
 from tessel.values.own_errors import watching
 from tessel.values.residue import Settings
+from tessel.worker import sightings
 
 given: Settings = {}  #: To the running task.
 _known: dict[str, Change] = {}  # By mark.
@@ -30,6 +31,7 @@ class _Spec(ModuleSpec):
         if not (answer := vars(self).get("_initializing", False)):
             with watching:
                 _import_again(self.name)
+                sightings.inherit(self.name)
         return answer
 
     @_initializing.setter
@@ -40,6 +42,10 @@ class _Spec(ModuleSpec):
 def watch() -> None:
     imported.on_change = _on_change
     variables.follow()
+
+
+def listen_for_sightings() -> None:
+    _listen_to(sightings.take_modules_to_listen_to())
 
 
 def take() -> Settings:

@@ -41,6 +41,15 @@ class _Reading:
         self.after: int | None = None  #: As the call has told, or as has been presumed.
         self.chain = _Chain()
 
+    def is_of(self, value: Any) -> bool:
+        """If its object takes no weak reference, any other may have got that address since."""
+        if type(self.mark) is not list:
+            return True
+        return type(value) is self.cls and all(
+            mark == id(part) if type(mark) is int else mark() is part
+            for mark, part in zip(self.mark, _parts_of(value), strict=True)
+        )
+
 
 class Forms:
     def __init__(self, link: Link, refuse: Callable[[Unfit, int], None]) -> None:
@@ -102,7 +111,7 @@ class Forms:
 
     def _give_form(self, value: Any, *, is_read: bool) -> bool:
         reading = self._latest.pop(id(value), None)
-        if reading is None or (type(reading.mark) is list and reading.mark != self._mark_of(value)):
+        if reading is None or not reading.is_of(value):
             return False
         can_wait = os.getpid() == self._process and self._link.settled <= reading.ticket
         if can_wait and reading.role not in self._habits and _is_likely(reading.cls):
@@ -124,7 +133,7 @@ class Forms:
         if type(value).__weakrefoffset__:
             key = id(value)
             return weakref.ref(value, lambda _: self._latest.pop(key, None))
-        return [id(getattr(value, name, None)) for name in forms.family(type(value)).attributes]
+        return [weakref.ref(e) if type(e).__weakrefoffset__ else id(e) for e in _parts_of(value)]
 
 
 class FormsOfInputs:
@@ -167,6 +176,10 @@ class FormsOfInputs:
         for number, form in self._risen[version][0].items() if version in self._risen else ():
             if form > unsettled.get(number, forms.LAST):
                 forms.family(type(objects[number])).give(objects[number], form)
+
+
+def _parts_of(value: Any) -> list[Any]:
+    return [getattr(value, name, None) for name in forms.family(type(value)).attributes]
 
 
 def _is_likely(cls: type) -> bool:

@@ -6,6 +6,7 @@ from tessel.client.link import JobStopped, Link
 from tessel.protocol.script import Redo, Report, Retired
 from tessel.script.residue.firsts import Firsts
 from tessel.script.residue.objects import Named, Names
+from tessel.script.residue.verdicts import Verdicts
 from tessel.values import residue
 from tessel.values.joins import Joins
 from tessel.values.residue import Keys, Settings, Start
@@ -16,6 +17,7 @@ class Starts:
 
     def __init__(self, link: Link, objects: Named, firsts: Firsts) -> None:
         self._link, self._objects, self._firsts = link, objects, firsts
+        self.verdicts = Verdicts(link)  #: They are sent before their calls' results are let go.
         self._primers: dict[int, Start] = {}  # By site.
         self._unsent: set[int] = set()  # Of those sites.
         self._again: dict[int, Start] = {}  # By ticket.
@@ -23,6 +25,7 @@ class Starts:
         self.keys: dict[int, Keys] = {}  #: Likewise for its `defaultdict`s, by its ticket.
         self._joins: dict[int, Joins] = {}  # And for its copies.
         self._missed: dict[int, tuple[int, Joins]] = {}  # By site, the last call that lacked those.
+        self._void: set[int] = set()  # See `Start`.
         self._stale: list[int] = []
         self._ordered: list[int] = []
 
@@ -89,6 +92,15 @@ class Starts:
         self._stale.append(site)
         self._ordered += [site] * in_order
 
+    def shun_workers(self, site: int, void: list[int]) -> None:
+        """No call is to run again in a worker that has made one of these sightings.
+
+        The site's later calls may have run in one, and have not all said so.
+        """
+        if not self._void.issuperset(void):
+            self._void.update(void)
+            self.take_back_later(site, in_order=False)
+
     def send_redo(self) -> None:
         again, self._again = self._again, {}
         for ticket in again.keys() & self.keys.keys():
@@ -102,6 +114,7 @@ class Starts:
         self._drop([*redo.starts.values(), *redo.primers.values()])
 
     def send_retired(self, ticket: int) -> None:
+        self.verdicts.send()
         self._link.tell(Retired(ticket, 0, primers := self._take_primers()))
         self._drop([*primers.values()])
 
@@ -114,4 +127,4 @@ class Starts:
             self._link.drop(blob)
 
     def _put(self, start: Start) -> int:
-        return self._link.put([residue.encode(start)])
+        return self._link.put([residue.encode(replace(start, void=sorted(self._void)))])

@@ -18,12 +18,11 @@ from tessel.intercept import variables as touches
 from tessel.intercept.variables import COMPILED, PYTHONS
 from tessel.paths import hooks as file_hooks
 from tessel.script.printing.output import Output
-from tessel.script.residue.environment import differing
 from tessel.script.residue.judge import Judge
 from tessel.script.residue.lines import users_line
 from tessel.usercode.gating import sources
 from tessel.values import hooks
-from tessel.values.residue import Settings, Touches
+from tessel.values.residue import Settings, Touches, differing_keys
 
 _NOTICED_WAITS = 4
 _ON_THE_WAY = "tessel.", "os", "collections.abc"  # Modules, from the user to `os.environ`.
@@ -56,9 +55,13 @@ class Variables:
         if self._may_be_set:
             self._judge.suspect(site)
         is_doubted = self._may_be_set or may_import or self._environment.imported.first
-        if is_doubted and variables.SET_BY_TASKS not in state.watched:
-            state.watched.add(variables.SET_BY_TASKS)
-            hooks.state_changed()
+        for name, holds in (
+            (variables.SET_BY_TASKS, is_doubted),
+            (imported.SET_BY_CALLS, self._may_be_set),
+        ):
+            if holds and name not in state.watched:
+                state.watched.add(name)
+                hooks.state_changed()
 
     @property
     def _may_be_set(self) -> bool:
@@ -69,7 +72,7 @@ class Variables:
         if (self._environment.first_left or self._environment.left) and self._is_settled:
             self._read_log()
             left = self._environment.catch_up(self._link.next_ticket)
-            if keys := differing(state.lent, left):
+            if keys := differing_keys(state.lent, left):
                 own = variables.read() | variables.unseen
                 variables.put({k: left.get(k, own.get(k[1:])) for k in keys if k[0] == COMPILED})
                 self._lend(left)
@@ -180,7 +183,7 @@ class Variables:
             return
         environment, written = self._environment, set()
         with environment.lock:
-            behind = differing(state.lent, environment.left)
+            behind = differing_keys(state.lent, environment.left)
             had = self._lent_imported.keys() | environment.imported.own.keys()
             behind = [key for key in behind if key not in had or key in environment.first_left]
             by_imports, imported.reads = imported.reads, set()
