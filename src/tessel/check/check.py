@@ -59,11 +59,13 @@ class Checker(Sequential):
         self._files, self._unsynced = FileCheck(findings), Unsynced(findings)
         self._residue, self._blank_reads = Residue(findings), BlankReads()
         self._unfollowed = Unfollowed(findings)
+        self._stateless: set[str] = set()  # Tasks' names.
 
     def run(
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
     ) -> Any:
         self._findings.caller = caller
+        self._stateless.update([task.name] * task.options.stateless)
         self._unsynced.disarm()
         try:
             if "parameters" not in vars(task):
@@ -115,7 +117,7 @@ class Checker(Sequential):
         self.barrier()
         self._files.look_at_links()
         if not self._findings.faults:  # One would explain any difference.
-            self._outcomes.report(self._findings)
+            self._outcomes.report(self._findings, self._stateless)
         count = self._findings.faults
         if count or not isinstance(error, JobStopped):
             faults = f"{count or 'no'} fault{'s' * (count != 1)}"

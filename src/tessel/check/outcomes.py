@@ -71,7 +71,12 @@ class Outcomes:
     def has_compared(self) -> bool:
         return not self._obstacle
 
-    def report(self, findings: Findings) -> None:
+    def report(self, findings: Findings, stateless: set[str]) -> None:
+        """`stateless` has the names of the tasks that were declared so."""
+        names = " or ".join(sorted(stateless))
+        doubt = f" Perhaps {names} is not stateless." * bool(names)
+        if self._obstacle and names:
+            findings.note(f"not checked: whether {names} is stateless in libraries", self._script)
         if self._obstacle:
             findings.note(f"not compared with a normal run: {self._obstacle}", self._script)
         for place in sorted(self._varying):
@@ -81,7 +86,7 @@ class Outcomes:
                 place or self._script,
             )
         for problem, place in self._faults:
-            findings.fault(f"{problem}. {_FIX}", place or self._script)
+            findings.fault(f"{problem}.{doubt} {_FIX}", place or self._script)
 
     def _rehearse_both(self) -> tuple[_Outcome, _Outcome]:
         right, normal = self._rehearse(rehearsal.SEQUENTIAL), self._rehearse(rehearsal.NORMAL)

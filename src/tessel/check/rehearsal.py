@@ -17,13 +17,17 @@ from typing import Any
 import psutil
 
 from tessel import undo
+from tessel.ambient import state
 from tessel.check.findings import place_of
 from tessel.client.options import RunOptions
 from tessel.paths import hooks, transaction
+from tessel.script import task_options
 from tessel.script.start import runner
 from tessel.system import clocks
 from tessel.undo import rehearsals
+from tessel.values import hooks as value_hooks
 from tessel.values import untracked
+from tessel.values.residue import ISOLATED
 
 NORMAL, SEQUENTIAL = "normal", "sequential"
 
@@ -47,8 +51,17 @@ def main() -> None:
         end_before_being_seen()
         if options.sequential:
             _note_lines(notes)
+        else:
+            task_options.on_stateless = _isolate_calls
 
     runner.run(options, on_start)
+
+
+def _isolate_calls() -> None:
+    """If a task is wrongly called stateless, a used worker could hide that by chance."""
+    if ISOLATED not in state.watched:
+        state.watched.add(ISOLATED)
+        value_hooks.state_changed()
 
 
 def end_before_being_seen() -> None:

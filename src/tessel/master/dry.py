@@ -134,7 +134,7 @@ class DryMaster:
                 for version in due:
                     send(Staged(version))
             case script.Try(request, _, trial):  # With none, it asks if inputs are kept.
-                send(script.Tried(request, b"" if trial else b"1"))
+                send(script.Tried(request, b"" if trial else b"1", message.is_aside))
             case script.Measure(request):
                 send(script.Values(request, 0, [_ENDLESS_ROOM]))
                 send(script.Answer(request))

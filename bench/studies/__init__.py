@@ -1,0 +1,1 @@
+"""Studies with real arithmetic, beside the same cut up by hand."""
