@@ -10,7 +10,6 @@ from array import array
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from tessel.client.link import Link
-from tessel.protocol.script import Note, note_pieces
 from tessel.values import residue
 from tessel.values.residue import Left, State
 
@@ -37,10 +36,7 @@ class Verdicts:
     def send(self) -> None:
         if self._unsent:
             data, self._unsent = self._unsent.tobytes(), array("Q")
-            key = _NOTE + xxh3_64_hexdigest(data)
-            for piece in note_pieces(key, data):
-                self._link.tell(piece)
-            self._link.tell(Note(0, key))
+            self._link.note_in_passing(_NOTE + xxh3_64_hexdigest(data), data)
 
     @functools.cached_property
     def _earlier(self) -> set[int]:
