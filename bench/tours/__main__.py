@@ -1,0 +1,181 @@
+"""Run the main job in real time, with a real script, master, head and TLS, and modelled nodes.
+
+The default is 499,200 calls on 100 nodes of 64 slots. It takes three cores and two minutes. A node
+that dies breaks its connections, and is not replaced. The answer is checked, and the last line has
+the figures.
+"""
+
+import argparse
+import asyncio
+import json
+import math
+import os
+import random
+import resource
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from bench.clusters import TESSEL
+from bench.tours import study
+from bench.tours.nodes import Fleet, Node
+from tessel.net.cluster import Cluster
+from tessel.net.connection import listen
+from tessel.net.head_client import HeadClient
+from tessel.protocol import nodes
+from tessel.protocol.heads import Member, NodeStatus
+from tessel.system import processor
+
+
+class RealTimeFleet(Fleet):
+    now = property(lambda _: time.time())
+
+    def later(self, seconds, action):
+        asyncio.get_running_loop().call_later(seconds, action)
+
+
+class Machine:
+    async def start(self, fleet, cluster, credentials, name, slots):
+        self._fleet, self._slots, self.node, self._lines = fleet, slots, None, []
+        self._door, port = await listen(("127.0.0.1", 0), credentials, nodes.ToNode, self._opened)
+        member = Member(name, name, ("127.0.0.1", port), slots, 2**38, False, processor.kind())
+        self._heads = HeadClient(cluster)
+        self._heads.join(member, Path(name), lambda: NodeStatus(0, 0, 0, {}), lambda jobs: None)
+        return self
+
+    def die(self):
+        self.node.die()
+        self._door.cancel()
+        self._heads.close()
+        for line in self._lines:
+            line.abort(ConnectionError())
+
+    def _opened(self, line):
+        def on_message(message):
+            match message:
+                case nodes.Attach():
+                    self.node = Node(self._fleet, self._slots, line.send)
+                    line.send(nodes.Attached([], message.epoch, nodes.Position()))
+                    line.send(nodes.Usage(0, 0, 0, 2**40))
+                case nodes.Read(request, _, extent):
+                    line.send(nodes.Reply(request, self._fleet.store.get(extent)))
+                case nodes.Discard() | nodes.Stop():
+                    line.close()
+                case _:
+                    self.node.on_message(message)
+
+        self._lines.append(line)
+        line.on_message = on_message
+
+
+async def watch(script, fleet, machines, options):
+    """Kill nodes until the script has ended. Return its master's CPU seconds."""
+    master, seconds, luck = None, 0.0, random.Random(0)
+    began = shown_at = died_at = fleet.now
+    while script.poll() is None:
+        await asyncio.sleep(0.1)
+        with suppress(psutil.Error):
+            children = () if master else psutil.Process(script.pid).children(recursive=True)
+            master = next((each for each in children if "tessel.master" in each.cmdline()), master)
+            for name, process in ("script_mb", psutil.Process(script.pid)), ("master_mb", master):
+                size = process.memory_info().rss // 10**6 if process else 0
+                fleet.counts[name] = max(fleet.counts[name], size)
+            seconds = sum(master.cpu_times()[:2]) if master else 0.0
+        if fleet.now > died_at + options.death_every:
+            died_at = fleet.now
+            luck.choice([each for each in machines if each.node and each.node.is_alive]).die()
+            fleet.counts["deaths"] += 1
+        if fleet.now > shown_at + 10:
+            shown_at, busy = fleet.now, fleet.busy / fleet.slots
+            print(
+                f"s={shown_at - began:.0f} busy={busy:.0%} master_cpu_s={seconds:.1f}", flush=True
+            )
+    return seconds
+
+
+async def start_machines(fleet, cluster, options):
+    credentials, machines, listed = cluster.credentials(), [], []
+    for number in range(options.nodes):
+        name = f"node{number}"
+        machines.append(await Machine().start(fleet, cluster, credentials, name, options.slots))
+        await asyncio.sleep(0.005)
+    watcher = HeadClient(cluster)
+    watcher.watch_members(lambda members: listed.append(len(members)))
+    while len(machines) not in listed:
+        await asyncio.sleep(0.2)
+    watcher.close()
+    return machines
+
+
+async def measure(folder, options):
+    def on_fault(_, context):
+        traceback.print_exception(context.get("exception") or RuntimeError(context["message"]))
+        os.kill(os.getpid(), signal.SIGINT)
+
+    asyncio.get_running_loop().set_exception_handler(on_fault)
+    fleet, size = RealTimeFleet(options.nodes * options.slots), (options.members, options.years)
+    machines = await start_machines(fleet, Cluster(folder / "cluster"), options)
+    words = "run", "--quiet", "--cluster", folder / "cluster", study.__file__, *size
+    command = list(map(str, [*TESSEL, *words, options.seconds, options.outer]))
+    (folder / "work").mkdir()
+    with open(folder / "log", "w") as log:
+        began = time.time()
+        script = subprocess.Popen(command, cwd=folder / "work", stdout=log, stderr=log)
+        try:
+            master_seconds = await watch(script, fleet, machines, options)
+        finally:
+            script.kill()
+    seconds, lines = time.time() - began, (folder / "log").read_text().splitlines()
+    if study.expected(*size) not in lines:
+        sys.exit("\n".join(["The answer is wrong or missing.", *lines[-40:]]))
+    phases = (line.split()[1:] for line in lines if line.startswith("phase"))
+    figures = {f"{name}_s": float(when) - began for name, when, _ in phases}
+    lengths = study.lengths(*size, options.seconds)
+    ideal = max(lengths.sum() / fleet.slots, lengths.sum(axis=1).max())
+    figures |= {
+        "slots_full_s": max(0, fleet.full_at - began),
+        "last_step_s": fleet.last_step_at - began,
+        "wall_s": seconds,
+        "ideal_s": ideal,
+        "share_of_achievable_pct": 100 * ideal / seconds,
+        "master_us_a_call": 1e6 * master_seconds / (options.members * (2 * options.years + 2)),
+    }
+    print(
+        json.dumps(dict(fleet.counts) | {name: round(value, 1) for name, value in figures.items()})
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser("python -m bench.tours", description=__doc__)
+    for name, default in ("nodes", 100), ("slots", 64), ("members", 19_200), ("years", 12):
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--seconds", type=float, default=2.75, help="a step's mean")
+    parser.add_argument("--outer", choices=["member", "year"], default="member", help="loop")
+    parser.add_argument("--death-every", type=float, default=math.inf, metavar="S")
+    parser.add_argument("--port", type=int, default=23_000, help="the first of the head's three")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    os.umask(0o022)  # The nodes' reports assume it.
+    with tempfile.TemporaryDirectory() as folder:
+        place = "--cluster", f"{folder}/cluster"
+        address = "--head=127.0.0.1:{}:{}:{}".format(*range(options.port, options.port + 3))
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        subprocess.run([*TESSEL, "init", *place, "--tls", address], check=True, **quiet)
+        head = subprocess.Popen([*TESSEL, "head", *place, "--name", "head0"], **quiet)
+        try:
+            uvloop.run(measure(Path(folder), options))
+        finally:
+            head.terminate()
+            head.wait()
+
+
+main()
