@@ -26,7 +26,7 @@ KINDS[PURE_KIND].is_pure = True
 class _Dialing(Process):
     """Does what `tessel.master.dialer.Dialer` does."""
 
-    def dial(self, listener, attach, on_members):
+    def dial(self, listener, attach, on_members, wants=lambda name: True):
         self._links, self._lines, self._members = {}, {}, None
 
         def redial():
@@ -35,7 +35,7 @@ class _Dialing(Process):
                 self._members = members
                 on_members(members)
             for member in members:
-                if member.name not in self._links:
+                if member.name not in self._links and wants(member.name):
                     self._connect(listener, member, attach(member.name))
 
         keep_alive(self)
@@ -122,6 +122,7 @@ class Run(_Dialing):
             self,
             lambda name: attach(name, self.master.writers.next_pack),
             lambda members: roster.on_members(members, self.master.now),
+            lambda name: name in roster.sessions.wanted,
         )
         self.every(world.tick_seconds, self.master.tick)
 

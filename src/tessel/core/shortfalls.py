@@ -28,6 +28,11 @@ class Shortfalls:
         self._lacking: dict[Size, float] = {}  # Since when.
         self._tried: dict[Size, int] = {}
 
+    @property
+    def has_any(self) -> bool:
+        """Whether calls wait for a node that is large enough."""
+        return bool(self._lacking)
+
     def meet(self, members: Iterable[Member]) -> None:
         for member in members:
             if member.cores:
