@@ -24,15 +24,17 @@ import msgspec
 import numpy as np
 
 from bench.fleet import expected, studies
-from tessel.client.link import DEFAULT_WINDOW_BYTES
-from tessel.core import dispatch
+from tessel.client.window import default_window
+from tessel.core import tours
 from tessel.core.hosts import Host
 from tessel.core.master import Master, Spool
 from tessel.master.observer import Observer
 from tessel.node.attempts import Attempt
 from tessel.node.bundles import Bundles
+from tessel.node.tours import Tours
 from tessel.protocol import nodes, script
 from tessel.protocol.heads import Departures, JobRecord, Member
+from tessel.protocol.tours import Hurry, Relieve
 from tessel.protocol.work import SMALL_BYTES, Body, Define, Finished, Kind, Outcome, Part
 from tessel.store.disk import Disk
 from tessel.store.layout import Allocator
@@ -41,7 +43,7 @@ from tessel.store.transfer import Transfers
 
 CALL, MESSAGE, FETCH, HANDSHAKE, TASK, TRIP = 60e-6, 20e-6, 150e-6, 3e-3, 500e-6, 5e-3  # Seconds.
 APPEND, APPENDED_BYTE, PAUSE, SILENCE = 20e-3, 50e-9, 1e-3, 6.0
-_CONNECTED_SECONDS, _FIELD = 45, 2200
+_CONNECTED_SECONDS, _FIELD, _UNREAD_BATCHES = 45, 2200, 12
 SPIN_UP, STEP, DIAGNOSE, ADD, RESTART, NOTE, RENAME, COMPUTE, SHOW, REPLAY = range(10)
 _NAMES = "spin_up step diagnose add_to_mean write_restart note_times".split()  # noqa: SIM905
 _NAMES += [f"tessel.{name}" for name in ("on_paths", "compute", "show", "replay")]
@@ -96,14 +98,21 @@ class Node:
         self.host = Host(Member(str(number), str(number), ("paper", number), slots, 2**40))
         self._send, self._pack, self._peers = partial(world.to_master, self.host), 0, {}
         self._bundles = Bundles(self._send, self._store, world.later)
+        self._tours = Tours(self._send, self._store, world.later, self._book, self._count_cores)
+        self._slots, self._fetching, self._cancelled = slots, 0, set()
         self.is_alive, self._partner, self._running = True, None, set()
 
     def on_message(self, message):
         match message:
+            case nodes.Run() if message.tour:
+                self._world.counts["units"] += 1
+                self._tours.take(Attempt.whole(message, 1, {}))
+            case Relieve() | Hurry():
+                self._tours.on_order(message)
             case nodes.Run():
                 self._world.counts["units"] += 1
-                for run, _ in self._bundles.unpack(Attempt.whole(message, 1, {})):
-                    self._world.later(self._fetch(run.inputs), partial(self._enqueue, run))
+                for run, attempt in self._bundles.unpack(Attempt.whole(message, 1, {})):
+                    self._book(run, attempt)
             case nodes.Open() | nodes.Seal():
                 if self._pack:
                     self.check_partner()
@@ -112,7 +121,8 @@ class Node:
                 self._allocator = Allocator(self._pack)
                 self._partner = self._world.by_address.get(getattr(message, "partner", None))
             case nodes.Cancel(unit):
-                units = set(self._bundles.cancel(unit))
+                units = {*self._tours.cancel(unit), *self._bundles.cancel(unit)}
+                self._cancelled |= units
                 self._queue = deque(run for run in self._queue if run.unit not in units)
                 self.free += len(self._running & units)
                 self._running -= units
@@ -124,6 +134,7 @@ class Node:
             case nodes.Recall(cores):
                 for _ in range(min(cores, len(self._queue))):
                     self._bundles.detach(unit := self._queue.pop().unit)
+                    self._tours.detach(unit)
                     self._send(nodes.Returned(unit, nodes.Cause.RECALLED))
                     self._world.counts["recalled"] += 1
             case nodes.Hold(pack):
@@ -148,11 +159,21 @@ class Node:
                 counts["handshakes"] += is_new
         return self._core_at - now
 
+    def _count_cores(self):
+        return self._slots, self.free - len(self._queue) - self._fetching
+
+    def _book(self, run, _):
+        self._fetching += 1
+        self._world.later(self._fetch(run.inputs), partial(self._enqueue, run))
+
     def _enqueue(self, run):
-        self._queue.append(run)
+        self._fetching -= 1
+        if run.unit not in self._cancelled:
+            self._queue.append(run)
         self._fill()
 
     def _fill(self):
+        self._tours.fill()
         while self.free and self._queue and self.is_alive:
             self.free -= 1
             run = self._queue.popleft()
@@ -180,7 +201,7 @@ class Node:
             return
         self._running.remove(unit)
         self.free += 1
-        if not self._bundles.hold(unit, finished):
+        if not (self._tours.hold(unit, finished) or self._bundles.hold(unit, finished)):
             self._store(unit, finished, None)
         self._fill()
 
@@ -191,6 +212,7 @@ class Node:
             self._world.stored_at[extents[0]] = self._world.now
             self._send(nodes.Stored(self._pack, self._count, 0))
         self._world.counts["outcomes"] += 1
+        return extents
 
 
 class World:
@@ -304,6 +326,7 @@ class World:
         master.inbox.take_turn(clock)
         master.now = clock()
         step = master.advance()
+        master.is_full = master.has_more_to_do
         self._observer.on_step(step)
         self._owed += MESSAGE * len({host for host, _ in step.to_nodes})
         spent = clock() - self.now
@@ -336,7 +359,8 @@ class World:
 
     def _submit(self):
         before = self._script.calls
-        if self._script.taken - self._progress.released < self._options.window:
+        is_heard = len(self._urgent) < _UNREAD_BATCHES and not self._master.is_lagging
+        if is_heard and self._script.taken - self._progress.released < self._options.window:
             if not (batches := list(itertools.islice(self._batches, 8))):
                 self.submitted_at = self.now
                 return
@@ -372,7 +396,7 @@ def main():
     parser = argparse.ArgumentParser("python -m bench.fleet.paper", description=__doc__)
     for name, default in ("nodes", 800), ("slots", 64), ("members", 187_500), ("years", 6):
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--window", type=int, default=DEFAULT_WINDOW_BYTES, help="bytes")
+    parser.add_argument("--window", type=int, default=default_window(), help="bytes")
     parser.add_argument("--sum-every", type=int)
     parser.add_argument("--seconds", type=float, default=400, help="of work for each slot")
     parser.add_argument("--speed", type=float, default=1, help="the master's core, over this one")
@@ -380,7 +404,7 @@ def main():
     parser.add_argument("--stepwise", action="store_true", help="no tours, so the master is full")
     options = parser.parse_args()
     if options.stepwise:
-        dispatch.LEAST_CORES = math.inf
+        tours.LEAST_CORES = math.inf
     slots, every = options.nodes * options.slots, options.sum_every or options.years
     size = options.members, options.years, slots, options.seconds, _FIELD
     settings = studies.settings_for(*size, sum_every=every)

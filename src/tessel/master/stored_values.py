@@ -69,10 +69,13 @@ class StoredValues:
         if not (number := versions.extent[version]):
             return self._copy_lent(version, f"{self._folder}/lent-{request}-{version}")
         own, *bases = map(self._region, graph.extents.with_bases(number))
-        if bases or (size := versions.size[version]) > SMALL_BYTES:
+        if bases:
             own.bases = tuple(bases)
             return own
-        return bytes(read_private(own.path, own.start + versions.start[version], size))
+        start, size = own.start + versions.start[version], versions.size[version]
+        if size > SMALL_BYTES:
+            return Region(own.path, start, size)
+        return bytes(read_private(own.path, start, size))
 
     def _region(self, number: int) -> Region:
         extent = self._graph.extents[number]

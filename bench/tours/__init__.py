@@ -1,0 +1,1 @@
+"""The main job on modelled nodes. See `__main__`."""
