@@ -1,5 +1,7 @@
 # A record that arrives late
 
+The heads now also record who has left; see [Commits never starve](commits-never-starve.md).
+
 **The problem.** A master that was paused for 11 s woke and recorded 267 tasks whose holders had lost
 their disks in turn meanwhile. Caretakers repair only what the ledger has, so between "stored" and
 "recorded" nobody looks after an output unless the master runs. Killing the head, so that a batch stays

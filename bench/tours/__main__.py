@@ -18,6 +18,7 @@ import sys
 import tempfile
 import time
 import traceback
+from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 
@@ -38,6 +39,10 @@ from tessel.system import processor
 class RealTimeFleet(Fleet):
     now = property(lambda _: time.time())
 
+    def __init__(self, slots):
+        super().__init__(slots)
+        self.packs = defaultdict(set)  # By address.
+
     def later(self, seconds, action):
         asyncio.get_running_loop().call_later(seconds, action)
 
@@ -47,7 +52,7 @@ class Machine:
         self._fleet, self._slots, self.node, self._lines = fleet, slots, None, []
         self._door, port = await listen(("127.0.0.1", 0), credentials, nodes.ToNode, self._opened)
         member = Member(name, name, ("127.0.0.1", port), slots, 2**38, False, processor.kind())
-        self._heads = HeadClient(cluster)
+        self._heads, self._packs = HeadClient(cluster), fleet.packs[member.address]
         self._heads.join(member, Path(name), lambda: NodeStatus(0, 0, 0, {}), lambda jobs: None)
         return self
 
@@ -63,12 +68,20 @@ class Machine:
             match message:
                 case nodes.Attach():
                     self.node = Node(self._fleet, self._slots, line.send)
-                    line.send(nodes.Attached([], message.epoch, nodes.Position()))
+                    line.on_close = self.node.die
+                    line.send(nodes.Attached(sorted(self._packs), message.epoch, nodes.Position()))
                     line.send(nodes.Usage(0, 0, 0, 2**40))
                 case nodes.Read(request, _, extent):
                     line.send(nodes.Reply(request, self._fleet.store.get(extent)))
                 case nodes.Discard() | nodes.Stop():
                     line.close()
+                case nodes.Open(pack, partner):
+                    self._packs.add(pack)
+                    self._fleet.packs[partner].add(pack)
+                    self.node.on_message(message)
+                case nodes.Hold(pack):
+                    self._packs.add(pack)
+                    self.node.on_message(message)
                 case _:
                     self.node.on_message(message)
 
@@ -76,11 +89,11 @@ class Machine:
         line.on_message = on_message
 
 
-async def watch(script, fleet, machines, options):
-    """Kill nodes until the script has ended. Return its master's CPU seconds."""
+async def watch(script, fleet, machines, options, most_steps=math.inf):
+    """Kill nodes until the script has ended, or run so many. Return its master's CPU seconds."""
     master, seconds, luck = None, 0.0, random.Random(0)
     began = shown_at = died_at = fleet.now
-    while script.poll() is None:
+    while script.poll() is None and fleet.counts["steps"] < most_steps:
         await asyncio.sleep(0.1)
         with suppress(psutil.Error):
             children = () if master else psutil.Process(script.pid).children(recursive=True)
@@ -117,6 +130,8 @@ async def start_machines(fleet, cluster, options):
 
 async def measure(folder, options):
     def on_fault(_, context):
+        if isinstance(context.get("exception"), OSError):  # Of a connection, whose owner hears.
+            return
         traceback.print_exception(context.get("exception") or RuntimeError(context["message"]))
         os.kill(os.getpid(), signal.SIGINT)
 
@@ -127,6 +142,15 @@ async def measure(folder, options):
     command = list(map(str, [*TESSEL, *words, options.seconds, options.outer]))
     (folder / "work").mkdir()
     with open(folder / "log", "w") as log:
+        if options.kill_at:
+            script = subprocess.Popen(command, cwd=folder / "work", stdout=log, stderr=log)
+            try:
+                await watch(script, fleet, machines, options, options.kill_at * math.prod(size))
+            finally:
+                script.kill()
+            await asyncio.sleep(1)
+            fleet.full_at = 0.0
+            print("The script is killed. All times now count from its second start.", flush=True)
         began = time.time()
         script = subprocess.Popen(command, cwd=folder / "work", stdout=log, stderr=log)
         try:
@@ -160,6 +184,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=2.75, help="a step's mean")
     parser.add_argument("--outer", choices=["member", "year"], default="member", help="loop")
     parser.add_argument("--death-every", type=float, default=math.inf, metavar="S")
+    parser.add_argument("--kill-at", type=float, help="resume after this share of the steps")
     parser.add_argument("--port", type=int, default=23_000, help="the first of the head's three")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
