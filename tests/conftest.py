@@ -48,14 +48,22 @@ def pytest_sessionstart(session):
 
 def pytest_addoption(parser):
     parser.addoption(
+        "--suite", choices=[*schedule.SUITES, "all"], default="all", help="see tests/suites.toml"
+    )
+    parser.addoption(
         "--share", metavar="K/N", help="run what tests/versions.toml gives Python K, from 0, of N"
     )
 
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
+    kept = set(items)
+    shares = schedule.SUITES.get(config.getoption("suite"))
+    if shares and config.args_source != pytest.Config.ArgsSource.ARGS:  # Named tests all run.
+        kept.intersection_update(schedule.in_suite(items, shares))
     if share := config.getoption("share"):
-        items[:] = schedule.share_of(items, *map(int, share.split("/")))
+        kept.intersection_update(schedule.share_of(items, *map(int, share.split("/"))))
+    items[:] = [test for test in items if test in kept]
     if hasattr(config, "workerinput"):
         items[:] = schedule.long_ones_first(items, config.workerinput["workercount"])
 

@@ -66,8 +66,14 @@ class Command:
 
     def wait_for(self, condition, what):
         """Wait until `condition()` holds, and fail at once if the command ends first."""
-        wait_until(lambda: condition() or self.process.poll() is not None, what)
-        assert condition(), f"Ended before {what}: {self}"
+
+        def holds():  # A condition may hold only for a moment, so it is not tested twice.
+            has_ended = self.process.poll() is not None
+            result = condition()
+            assert result or not has_ended, f"Ended before {what}: {self}"
+            return result
+
+        wait_until(holds, what)
 
     def kill(self):
         """`kill -9` of the first process alone: its children have to notice."""

@@ -1,11 +1,12 @@
-"""Which tests the other Pythons repeat, and the order in which workers get tests."""
+"""Which tests each suite has, which the other Pythons repeat, and the order in which workers get tests."""
 
 import tomllib
-import zlib
 from pathlib import Path
 
 import pytest
+import xxhash
 
+SUITES = tomllib.loads((Path(__file__).parents[1] / "suites.toml").read_text())
 _VERSIONS = tomllib.loads((Path(__file__).parents[1] / "versions.toml").read_text())
 
 #: Parts of the names of tests that take about a minute, from `--durations`.
@@ -23,16 +24,34 @@ _LONG = """
 """
 
 
+def in_suite(tests, shares):
+    """Return the tests that a table of tests/suites.toml keeps."""
+    entries = _longest_entries(tests, shares)
+    return [test for test in tests if _is_drawn(test, 0, shares[entries[test]], salt=b"suite")]
+
+
 def share_of(tests, number, count, lists=_VERSIONS):
     """Return what one of `count` other Pythons runs of the whole suite."""
-    is_run = {}
-    for start in sorted(lists["everywhere"] + lists["divided"], key=len):
+    entries = _longest_entries(tests, lists["everywhere"] + lists["divided"])
+    return [
+        test
+        for test in tests
+        if test in entries
+        and (entries[test] in lists["everywhere"] or _is_drawn(test, number, count))
+    ]
+
+
+def _longest_entries(tests, starts):
+    entries = {}
+    for start in sorted(starts, key=len):
         if not (named := [test for test in tests if test.nodeid.startswith(f"tests/{start}")]):
-            raise pytest.UsageError(f"tests/versions.toml names {start}, which has no tests")
-        for test in named:
-            is_ours = zlib.crc32(test.nodeid.encode()) % count == number
-            is_run[test] = is_ours or start in lists["everywhere"]
-    return [test for test in tests if is_run.get(test)]
+            raise pytest.UsageError(f"a list of tests names {start}, which has none")
+        entries |= dict.fromkeys(named, start)
+    return entries
+
+
+def _is_drawn(test, number, count, salt=b""):
+    return count > 0 and xxhash.xxh3_64_intdigest(salt + test.nodeid.encode()) % count == number
 
 
 def long_ones_first(tests, workers):
