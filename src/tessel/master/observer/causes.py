@@ -93,6 +93,17 @@ class Cause(Enum):
         "a missing input is being made again, by done calls of {task}",
         "Nothing. The run speeds up once it is back.",
     )
+    TRIALS = (
+        "calls of {task} run a second time, as trials of whether they depend on what a library or"
+        " a model keeps from earlier calls",
+        "If each call sets up all that it needs, say so with @task(stateless=True), and test that"
+        " with `tessel run --check`.",
+    )
+    RERUNS = (
+        "calls of {task} run again, with their readers, since they had missed a file, a variable"
+        " or some state that an earlier call left",
+        "Declare the files that tasks read and write, and pass other values as arguments.",
+    )
     FAIR_SHARE = (
         "other jobs are using the nodes, and this one has its fair share",
         "Wait for them, or add nodes. `tessel jobs` lists them.",

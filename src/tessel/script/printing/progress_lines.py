@@ -6,7 +6,7 @@ from tessel.protocol.insight import Limit, Snapshot
 from tessel.protocol.wording import format_duration, format_rate
 from tessel.usercode import advice
 
-_NOTABLE_SHARE = 0.25
+_NOTABLE_SHARE, _NOTABLE_SHARE_OF_TRIALS = 0.25, 0.1
 
 
 def describe(snapshot: Snapshot) -> str:
@@ -38,8 +38,11 @@ def summarize(snapshot: Snapshot, seconds: float) -> list[str]:
         f" {min(insight.ideal_seconds / seconds, 1):.0%} of ideal speed on {insight.slots} slots"
     ]
     worst = max(insight.limits, key=lambda limit: limit.overall, default=None)
-    if worst is not None and worst.overall >= _NOTABLE_SHARE and not _is_wait(worst):
+    trials = [limit for limit in insight.limits if limit.cause == "trials"]
+    if worst and worst.overall >= _NOTABLE_SHARE and not (_is_wait(worst) or worst in trials):
         lines.append(_name(worst))
+    if sum(limit.overall for limit in trials) > _NOTABLE_SHARE_OF_TRIALS:
+        lines += [*map(_name, trials), trials[0].remedy[0].lower() + trials[0].remedy[1:-1]]
     return lines + name_waits(snapshot)
 
 

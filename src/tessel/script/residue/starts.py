@@ -26,6 +26,7 @@ class Starts:
         self._joins: dict[int, Joins] = {}  # And for its copies.
         self._missed: dict[int, tuple[int, Joins]] = {}  # By site, the last call that lacked those.
         self._void: set[int] = set()  # See `Start`.
+        self.is_trial = False  #: See `Redo`.
         self._stale: list[int] = []
         self._ordered: list[int] = []
 
@@ -110,6 +111,7 @@ class Starts:
         starts = {ticket: self._put(start) for ticket, start in again.items()}
         redo = Redo(0, {}, {}, [], self._ordered, starts, self._stale)
         self._stale, self._ordered, redo.primers = [], [], self._take_primers()
+        redo.is_trial, self.is_trial = self.is_trial, False
         self._link.redo(redo)
         self._drop([*redo.starts.values(), *redo.primers.values()])
 
