@@ -1,4 +1,4 @@
-"""Which tests each suite has, which the other Pythons repeat, and the order in which workers get tests."""
+"""Which tests each suite has, which other Pythons repeat, and the order in which they run."""
 
 import tomllib
 from pathlib import Path
