@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from tessel.core.ahead import adopter, attempts, matching
+from tessel.core.ahead import adopter, attempts, matching, promises
 from tests.simulator.ahead.world import simulate
 
 
@@ -15,7 +15,12 @@ def counts(worlds):
 @pytest.mark.parametrize("first", range(0, 200, 20))
 def test_speculation_changes_no_answer_under_faults(first):
     counted = counts(simulate(seed) for seed in range(first, first + 20))
-    assert counted["adopted"] > 100 and counted["renamed"] and counted["wasted"]
+    assert (
+        counted["adopted"] > 100
+        and counted["renamed"]
+        and counted["wasted"]
+        and counted["promised"]
+    )
 
 
 @pytest.mark.parametrize("first", [0, 20])
@@ -49,6 +54,11 @@ def test_an_attempt_with_other_inputs_is_caught(monkeypatch):
 def test_a_record_that_is_not_renamed_is_caught(monkeypatch):
     monkeypatch.setattr(adopter.Adopter, "_is_named", lambda *_: True)
     draw_complaint("two results of one call", ["kill_master"])
+
+
+def test_a_promise_of_an_attempt_that_a_resume_would_not_find_is_caught(monkeypatch):
+    monkeypatch.setattr(promises.Promises, "_has_its_calls_name", lambda *_: True)
+    draw_complaint("not meant for it")
 
 
 def test_a_call_that_is_recorded_beside_its_attempt_is_caught(monkeypatch):

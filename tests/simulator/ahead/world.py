@@ -13,6 +13,7 @@ from tessel.protocol.nodes import Run as RunUnit
 from tessel.protocol.work import Body, Define
 from tests.simulator.ahead import programs
 from tests.simulator.ahead.checker import AheadChecker
+from tests.simulator.ahead.keeper import Keeper
 from tests.simulator.ahead.scouts import Habits, Position, Scout
 from tests.simulator.faults import Faults
 from tests.simulator.masters import KINDS, Run
@@ -55,7 +56,8 @@ class ScoutedRun(Run):
         self.scouts, self.kinds, self.folder = {}, [], self._drive.folder
         self.news = Counter()  #: What the master has said of run-ahead, by type.
         world.runs[self.job.id, self.job.epoch] = _Behaviour(self), world.checker
-        self._send, self.master.on_script = self.master.on_script, self._on_script
+        self._keeper = Keeper(self, self._on_script)
+        self._send, self.master.on_script = self.master.on_script, self._keeper.on_script
         self._syncs = (at for at, (step, _) in enumerate(program.steps) if step == "sync")
         self._position, self._is_asking, self._put_off = None, False, None
         self._early = set()  # Units.
@@ -73,6 +75,10 @@ class ScoutedRun(Run):
             if number in self.scouts:
                 self.scouts[number].hear(message)
 
+    def stop(self, error):
+        assert "fault in Tessel" not in str(error), error
+        super().stop(error)
+
     def on_node(self, host, message):
         if isinstance(message, Ran):  # As a real worker says.
             message.outcome.is_early = message.unit in self._early
@@ -82,7 +88,9 @@ class ScoutedRun(Run):
         super().to_script(message)
         if isinstance(message, ahead.News):
             self.news[type(message)] += 1
-        if isinstance(message, ahead.Hungry):
+        if isinstance(message, ahead.Promised):
+            self._keeper.hear(message)
+        elif isinstance(message, ahead.Hungry):
             self.after(0, self._fork)
         elif isinstance(message, ahead.Missed) and self.world.random.random() < self.world.fickle:
             how = (self.master.graph.count,), self.world.random.random() < 0.5
@@ -146,6 +154,7 @@ class ScoutedRun(Run):
             if graph.tasks.state[graph.count - 1] == DONE:
                 self.reports = [report for report in self.reports if report.ticket < ticket]
                 self._settled, self.world.checker.edited = ticket, True  # Inputs may be remade.
+                self._keeper.voids += 1
                 self._send(script.Redo(_REDO, {ticket: []}, {}, [], []))
             else:
                 self._after_redo()
@@ -161,6 +170,7 @@ class AheadWorld(World):
     habits = Habits()
     fickle = 0.0  #: The chance that a miss dismisses the scouts, and that a wait starts one more.
     redo_rate = 0.0
+    keeping_seconds = 0.0  #: The master hears of a kept promise up to so much later.
     seen = 0  #: The latest version that any run has asked for.
 
     def __init__(self, seed, folder, nodes=None, faults=(), cores=None):
@@ -178,6 +188,7 @@ class AheadWorld(World):
         self.program = random.choice([programs.ensemble, programs.tangle])(random)
         rates = (random.choice([0, 0, rate]) for rate in (0.2, 0.3, 0.01))
         self.habits = Habits(0, random.random() < 0.8, *rates)
+        self.keeping_seconds = random.choice([0, 0.01, 1])
         self.fickle = random.choice([0, 0.1, 0.5])
         self.redo_rate = random.choice([0, 0.2]) * (not self.program.varies)
         self.faults = Faults(self, faults or random.sample(FAULTS, random.choice([1, 3, 9])))
