@@ -40,6 +40,7 @@ class Freezer:
         with tracker.lock:
             with contextlib.suppress(OSError):
                 page_map = tracker.page_map()
+                self._marks.fill_gaps()
                 # All are listed first, since to make and free objects writes to such pages.
                 for low, high in [*_ranges(sorted(self._marks.pages()))]:
                     tracker.protect(low, high)
