@@ -18,9 +18,10 @@ from dataclasses import dataclass, field
 from os import access  # By name, because the one in `os` gets wrapped.
 
 from tessel.client.link import Link
+from tessel.cpython._calling import nearest_is_true
 from tessel.intercept.observer import next_step
 from tessel.paths import deeds, hooks
-from tessel.paths.cleanups import Cleanups
+from tessel.paths.cleanups import Around, Cleanups
 from tessel.paths.disk import Disk
 from tessel.paths.held import Handle, Held
 from tessel.undo import Unwritten
@@ -28,6 +29,8 @@ from tessel.undo.choices import named
 from tessel.undo.files import is_within, outputs
 from tessel.usercode.gating import loader
 from tessel.values.untracked import is_untracked
+
+_NO_CLEANUPS: Around = []
 
 
 @dataclass
@@ -116,7 +119,10 @@ class Ahead:
 
     def before_call(self) -> None:
         ticket, held = self._link.next_ticket, self._held
-        around = self._cleanups.before_call(ticket, sys._getframe(1))
+        if nearest_is_true(self._cleanups.bare):
+            around, self._cleanups.latest = _NO_CLEANUPS, ticket
+        else:
+            around = self._cleanups.before_call(ticket, sys._getframe(1))
         if sys.exception() is None and not self._ended:
             self._went_on = ticket
         if held.earlier and loader.has_script:

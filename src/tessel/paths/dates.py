@@ -60,19 +60,23 @@ class _Timeline:
                 if version not in self._offers:
                     heappush(self._offered, version)
             self._offers |= times
-            while len(self._offered) > _OFFERS_KEPT and self._offered[0] < settled:
-                self.accept(self._offered[0], 1)
+            self._accept(settled - 1, 1, _OFFERS_KEPT)
 
     def accept(self, ticket: int, ranks: int) -> None:
         """Give out the offered times up to this version's, as far as the order allows."""
         with self._adding:
-            while self._offered and self._offered[0] <= ticket:
-                when, count = self._offers.pop(version := heappop(self._offered))
-                if not count:
-                    self._extend(version, ranks, when)
-                elif version > self.tickets[-1]:
-                    self._extend(version - 1, ranks, when - count * _STEP_NS)
-                    self.add(version, when, count * _STEP_NS)
+            self._accept(ticket, ranks, 0)
+
+    def _accept(self, ticket: int, ranks: int, most_left: int) -> None:
+        """It runs for each file that a task writes, so it and what it calls do without `max`."""
+        offered, offers, tickets = self._offered, self._offers, self.tickets
+        while len(offered) > most_left and offered[0] <= ticket:
+            when, count = offers.pop(version := heappop(offered))
+            if not count:
+                self._extend(version, ranks, when)
+            elif version > tickets[-1]:
+                self._extend(version - 1, ranks, when - count * _STEP_NS)
+                self._add(version, when, count * _STEP_NS)
 
     def reach(self, ticket: int, ranks: int, now: int) -> None:
         with self._adding:
@@ -82,15 +86,20 @@ class _Timeline:
     def _extend(self, ticket: int, ranks: int, now: int) -> None:
         """Leave room for each version up to this one, before `now` if there is enough."""
         if (steps := ticket - self.tickets[-1]) > 0:
-            wanted = _STEP_NS * max(ranks, _USUAL_RANKS)
-            step = max(_STEP_NS, min(wanted, (now - self.times[-1]) // steps))
-            self.add(ticket, max(self.times[-1] + steps * step, now), step)
+            wanted = _STEP_NS * (ranks if ranks > _USUAL_RANKS else _USUAL_RANKS)
+            room = (now - (last := self.times[-1])) // steps
+            step = wanted if room > wanted else room if room > _STEP_NS else _STEP_NS
+            self._add(ticket, end if (end := last + steps * step) > now else now, step)
 
     def add(self, ticket: int, when: int, step: int) -> None:
         with self._adding:
-            self._steps.append(step)
-            self.times.append(max(when, self.times[-1] + step))
-            self.tickets.append(max(ticket, self.tickets[-1]))
+            self._add(ticket, when, step)
+
+    def _add(self, ticket: int, when: int, step: int) -> None:
+        times, tickets = self.times, self.tickets
+        self._steps.append(step)
+        times.append(when if when > (least := times[-1] + step) else least)
+        tickets.append(ticket if ticket > tickets[-1] else tickets[-1])
 
     def of(self, ticket: int) -> range:
         at = bisect_left(self.tickets, ticket)
@@ -183,7 +192,7 @@ class Dates:
 
     def saw_written(self, times: WrittenTimes, settled: int) -> None:
         """Tasks have written files, at these times. A node's clock may be fast."""
-        lead = max((when for when, _ in times.values()), default=0) - time.time_ns()
+        lead = max(times.values(), default=(0, 0))[0] - time.time_ns()
         if lead > 0:
             times = {version: (when - lead, count) for version, (when, count) in times.items()}
         self._timelines[_LOCAL].offer(times, settled)

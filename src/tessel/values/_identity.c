@@ -150,10 +150,19 @@ static void add_batch(PyObject *batches, PyObject *found) {
     Py_DECREF(found);
 }
 
-static PyObject *gather(PyObject *module, PyObject *const *holders, Py_ssize_t count) {
+static int is_sequence(PyObject *item) { return PyTuple_Check(item) || PyList_Check(item); }
+
+static PyObject *gather(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2 || !PyTuple_Check(args[0]) || !is_sequence(args[1])) {
+        return PyErr_Format(PyExc_TypeError, "expected a tuple, and a list or a tuple");
+    }
     PyObject *batches = PyList_New(0), *rest = batches ? PyList_New(0) : NULL;
-    for (Py_ssize_t at = 0; at < count && !PyErr_Occurred(); at++) {
-        PyObject *holder = holders[at];
+    for (Py_ssize_t at = -Py_SIZE(args[0]); at < Py_SIZE(args[1]) && !PyErr_Occurred(); at++) {
+        PyObject *holder = at < 0 ? PyTuple_GET_ITEM(args[0], Py_SIZE(args[0]) + at)
+                                  : PySequence_Fast_GET_ITEM(args[1], at);
+        if (at < 0 && (PyDict_CheckExact(holder) || PyList_CheckExact(holder))) {
+            continue;
+        }
         int is_whole = PyDict_CheckExact(holder) || PyTuple_CheckExact(holder);
         int is_large = (is_whole || PyList_CheckExact(holder)) && PyObject_Size(holder) >= LARGE;
         PyObject *found = is_large ? PyList_New(0) : rest;

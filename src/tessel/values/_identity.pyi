@@ -1,4 +1,4 @@
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 def install(
@@ -17,11 +17,14 @@ def install(
 def is_one(pair: object, /) -> bool:
     """Do as `is_` then does."""
 
-def gather(*holders: object) -> list[tuple[int, list[Any], list[Any]]]:
+def gather(
+    arguments: tuple[object, ...], objects: Sequence[object], /
+) -> list[tuple[int, list[Any], list[Any]]]:
     """Return the strings, dates and tuples of atoms that these are or hold, in batches.
 
     Only tuples are searched in depth. A large container has a batch to itself. Each batch comes
-    after a hash of its addresses, and before its other tuples.
+    after a hash of its addresses, and before its other tuples. Dicts and lists among `arguments`
+    are passed over, since those are among `objects` too.
     """
 
 def is_interned(value: object, /) -> bool: ...

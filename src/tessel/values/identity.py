@@ -147,7 +147,7 @@ def _may_be_copy(value: Any) -> bool:
 
 
 def _is_merged(value: Any) -> bool:
-    batches = _identity.gather(value) if merged.hashes else ()
+    batches = _identity.gather((), [value]) if merged.hashes else ()
     is_followed = any(each is value for _, found, _ in batches for each in found[-1:])
     return value in merged if is_followed else id(value) in merged_tuples
 

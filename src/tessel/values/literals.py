@@ -83,11 +83,11 @@ def marks_for_global(value: Any) -> dict[int, Constant]:
 
 
 def followed(holders: Iterable[Any]) -> list[Any]:
-    return [value for _, batch, _ in gather(*holders) for value in batch]
+    return [value for _, batch, _ in gather((), [*holders]) for value in batch]
 
 
 def other_tuples(holders: Iterable[Any]) -> list[Any]:
-    return [value for _, _, others in gather(*holders) for value in others]
+    return [value for _, _, others in gather((), [*holders]) for value in others]
 
 
 def constants(code: CodeType) -> list[Any]:

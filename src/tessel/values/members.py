@@ -202,7 +202,7 @@ def column_arrays(objects: Sequence[Any], *, unless_shared: bool = False) -> dic
 def frame_blocks(objects: Sequence[Any]) -> list[Any]:
     if "pandas" not in sys.modules:
         return []
-    classes = {cls for cls in set(map(type, objects)) if _is_frame[cls]}
+    classes = {cls for cls in set(map(type, objects)) if is_frame[cls]}
     frames = (item for item in objects if type(item) in classes) if classes else ()
     return [block for frame in frames if not hooks.is_pending(frame) for block in frame._mgr.blocks]
 
@@ -233,7 +233,7 @@ def _arrays_of(columns: list[Any], objects: Sequence[Any]) -> dict[int, Any]:
 
 
 @ByClass
-def _is_frame(cls: type) -> bool:
+def is_frame(cls: type) -> bool:
     return "pandas" in map(library_of, cls.__mro__) and hasattr(cls, "iloc")
 
 

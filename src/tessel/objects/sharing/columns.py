@@ -31,7 +31,7 @@ from tessel.objects.sharing.raw_arrays import (
     spare_references,
     was_handed_out,
 )
-from tessel.values.members import blocks_of, frame_blocks, parts_of, values_of
+from tessel.values.members import blocks_of, frame_blocks, is_frame, parts_of, values_of
 from tessel.values.outlines import is_same, outline
 
 
@@ -53,7 +53,17 @@ class Columns:
         #: The versions and lines that write a frame whose columns had other holders in the script.
         self.sharing, self.sharing_sites = set[int](), set[int]()
 
-    def note_sharing(
+    def note_writes(
+        self, ticket: int, site: int, writes: Sequence[Any], first: int, objects: Sequence[Any]
+    ) -> None:
+        """A call writes versions, and these objects. Most have nothing to do with any frame."""
+        has_frames = objects and any(map(is_frame.__getitem__, map(type, objects)))
+        if has_frames or self.sharing:
+            self._note_sharing(site, writes, first, objects)
+        if has_frames or self._bereft:
+            self._hand_over(ticket, objects)
+
+    def _note_sharing(
         self, site: int, writes: Sequence[Any], first: int, objects: Sequence[Any]
     ) -> None:
         """Line by line pandas copies such a column before a write, and in a worker it does not."""
@@ -72,8 +82,7 @@ class Columns:
                     if not is_synced:
                         self._new.add(root.token)
 
-    def hand_over(self, ticket: int, objects: Sequence[Any]) -> None:
-        """A call writes versions, and these objects."""
+    def _hand_over(self, ticket: int, objects: Sequence[Any]) -> None:
         self._look_at_bereft()
         tokens, exposed, carried = [], [], set(map(id, objects))
         for block in frame_blocks(objects):

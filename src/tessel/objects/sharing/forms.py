@@ -132,16 +132,15 @@ class FormsOfInputs:
 
     def __init__(self, link: Link, sites: Sites, refuse: Callable[[Unfit, int], None]) -> None:
         self._link, self._sites, self._refuse = link, sites, refuse
-        self._inputs = OrderedDict[int, list[int]]()  # By ticket.
+        self.inputs = OrderedDict[int, list[int]]()  #: By ticket. Each call adds its own.
         self._risen: dict[int, tuple[dict[int, int], Site]] = {}  # By version, and then number.
 
-    def note_call(self, ticket: int, inputs: list[int], first_unheard: int) -> None:
-        while self._inputs and next(iter(self._inputs)) < first_unheard:
-            self._inputs.popitem(last=False)
-        self._inputs[ticket] = inputs
+    def forget_before(self, first_unheard: int) -> None:
+        while self.inputs and next(iter(self.inputs)) < first_unheard:
+            self.inputs.popitem(last=False)
 
     def hear(self, ticket: int, site: Site, position: int, risen: dict[int, int]) -> None:
-        if (inputs := self._inputs.get(ticket)) is None:
+        if (inputs := self.inputs.get(ticket)) is None:
             return
         earlier, sorter = self._risen.get(version := inputs[position], ({}, site))
         # A call that gets it inside another object may well not use it.
@@ -162,7 +161,7 @@ class FormsOfInputs:
     def after_decoding(self, version: int, objects: Sequence[Any]) -> None:
         if not (unsettled := forms.strictly_unsettled(objects)):
             return
-        if readers := [each for each, inputs in [*self._inputs.items()] if version in inputs]:
+        if readers := [each for each, inputs in [*self.inputs.items()] if version in inputs]:
             self._link.wait(readers[-1])
         for number, form in self._risen[version][0].items() if version in self._risen else ():
             if form > unsettled.get(number, forms.LAST):

@@ -75,7 +75,8 @@ class Hints:
 
     def new_readers(self, path: str) -> Sequence[int]:
         """Return, once each, the sites that declare no path and have this file's name in code."""
-        self._catch_up()
+        if self._count < len(self._sites.by_number):
+            self._catch_up()
         return self._naming.pop(path.rpartition("/")[2], ()) if self._naming else ()
 
     def _catch_up(self) -> None:
