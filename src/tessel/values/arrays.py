@@ -9,12 +9,14 @@ memory instead keep their exact strides over one common block.
 import contextlib
 import functools
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 import xxhash
 from numpy.lib.array_utils import byte_bounds
+
+from tessel.values._contents import classes_of
 
 #: Smaller blocks are written into the tree.
 INLINE_BYTES = 1024
@@ -113,10 +115,10 @@ def gapped_layout(array: np.ndarray) -> tuple[int, Strides]:
     return _lay_out(array.shape, array.strides, array.itemsize, gaps=True)
 
 
-def bases(objects: Iterable[Any]) -> list[np.ndarray]:
+def bases(objects: Sequence[Any]) -> list[np.ndarray]:
     """Return the arrays that any of these objects are views of. A new view refers to one."""
     found = []
-    for item in objects:
+    for item in objects if any(issubclass(cls, np.ndarray) for cls in classes_of(objects)) else ():
         while issubclass(type(item), np.ndarray) and isinstance(item := item.base, np.ndarray):
             found.append(item)
     return found

@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 
 from tessel.values import codec, reducers
+from tessel.values._contents import classes_of
 from tessel.values.by_class import ByClass
 from tessel.values.marks import Apply
 from tessel.values.members import stop_at_pending
@@ -56,7 +57,7 @@ decode_uses = msgspec.msgpack.Decoder(list[Use]).decode
 
 def among(objects: Sequence[Any], is_wanted: ByClass[bool] = is_table) -> dict[int, Any]:
     """Return them by number."""
-    if not any(map(is_wanted.__getitem__, set(map(type, objects)))):
+    if not any(map(is_wanted.__getitem__, classes_of(objects))):
         return {}
     return {number: each for number, each in enumerate(objects) if is_wanted[type(each)]}
 

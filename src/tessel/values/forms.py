@@ -12,6 +12,7 @@ import sys
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
+from tessel.values._contents import classes_of
 from tessel.values.by_class import ByClass
 
 EVENT, INPUTS_EVENT = "forms", "forms of inputs"
@@ -95,7 +96,7 @@ def of(value: Any) -> int:
 
 def unsettled(objects: Sequence[Any], first: int) -> list[int]:
     """Return the positions, from `first` on, of those whose form could still change."""
-    if not any(map(family_of.__getitem__, set(map(type, objects)))):
+    if not any(map(family_of.__getitem__, classes_of(objects))):
         return []
     return [at for at in range(first, len(objects)) if of(objects[at]) != LAST]
 

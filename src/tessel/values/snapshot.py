@@ -2,9 +2,10 @@
 
 Values are encoded before and after, with each large block replaced by its hash. Blocks in a private
 mapping of a file are not even read: the kernel copies a page on its first write, and says which
-pages it has copied.
+pages it has copied. Nor are many plain containers encoded: their items are compared by address.
 """
 
+import enum
 import functools
 import mmap
 import os
@@ -15,10 +16,15 @@ from typing import Any
 import numpy as np
 
 from tessel.values import arrays, codec
+from tessel.values._contents import Contents, classes_of
+from tessel.values.encoder import CONSTANT_TYPES, Encoder
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.marks import Ref
+from tessel.values.modules import is_user_class
 from tessel.values.tables import TableEncoder
 
+MANY_OBJECTS = 64
+_PLAIN = dict, list, set, np.ndarray
 _FILE_PAGE, _SWAPPED, _PRESENT = 1, 2, 4  # The top three bits of an entry of the page map.
 
 
@@ -59,14 +65,26 @@ class Mapped:
 
 class Snapshot:
     def __init__(
-        self, values: Sequence[Any], foreign: Mapping[int, Any], mapped: Sequence[Mapped] = ()
+        self,
+        values: Sequence[Any],
+        foreign: Mapping[int, Any],
+        mapped: Sequence[Mapped] = (),
+        decoded: Sequence[Any] = (),
     ) -> None:
-        """Objects in `foreign`, by id, are somebody else's to watch."""
+        """Objects in `foreign`, by id, are somebody else's to watch.
+
+        If the values have just been decoded, `decoded` may be all the objects that got numbers.
+        """
+        self._contents: Contents | None = None
+        if len(decoded) >= MANY_OBJECTS and (parts := _take_apart([[*values], *decoded])):
+            self._contents, values = parts
         self._values, self._foreign, self._mapped = values, foreign, mapped
         self._taken = self._take()
 
     def holds(self) -> bool:
         """Return True if nothing has changed. If not, `compare` can say whether it matters."""
+        if self._contents is not None and not self._contents.hold():
+            return False
         try:
             same = self._take() == self._taken
         except (CannotTravel, TaskMisuse):
@@ -94,6 +112,28 @@ class Snapshot:
             if where := part.locate(block):
                 return id(part), where
         return codec.checksum(block)
+
+
+def _take_apart(objects: Sequence[Any]) -> tuple[Contents, list[Any]] | None:
+    """Return what watches all but the arrays, and those. Other objects must be encoded."""
+    classes = classes_of(objects)
+    if not all(cls in _PLAIN or _is_only_attributes(cls) for cls in classes):
+        return None
+    found = [each for each in objects if type(each) is np.ndarray] if np.ndarray in classes else []
+    if any(each.dtype.hasobject for each in found):
+        return None
+    contents = Contents((e for e in objects if type(e) is not np.ndarray) if found else objects)
+    return None if any(map(_can_change_unnumbered, contents.classes())) else (contents, found)
+
+
+def _is_only_attributes(cls: type) -> bool:
+    return Encoder._handlers[cls] is Encoder._user_instance
+
+
+def _can_change_unnumbered(cls: type) -> bool:
+    """A dtype's fields can get new names, and the user's own kind of date an attribute."""
+    is_users = is_user_class(cls) and not issubclass(cls, enum.Enum)
+    return issubclass(cls, np.dtype) or (is_users and issubclass(cls, CONSTANT_TYPES))
 
 
 def changed_read(what: str, path: str, *, is_argument: bool) -> TaskMisuse:

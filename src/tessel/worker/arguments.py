@@ -1,9 +1,6 @@
 """One call's arguments in a worker (see `tessel.values.calls`), and what the task did to them."""
 
-import itertools
 import marshal
-import operator
-import sys
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
@@ -11,6 +8,7 @@ import numpy as np
 
 from tessel.protocol.work import Call
 from tessel.values import arrays, codec, defaults, definitions, forms, hooks, places
+from tessel.values._contents import count_references, risen
 from tessel.values.compare import change_between, difference
 from tessel.values.decoder import Decoder
 from tessel.values.errors import Unfit
@@ -30,7 +28,7 @@ from tessel.values.recorder import Handle
 from tessel.values.sheaves import Sheaf
 from tessel.values.snapshot import Mapped, Snapshot, changed_read
 from tessel.worker.programs import Program
-from tessel.worker.tables import MAX_SPILL_BYTES, Spill, spill_of
+from tessel.worker.tables import MAX_SPILL_BYTES, Decoded, Spill, spill_of
 from tessel.worker.versions import Loaded, Versions
 
 
@@ -56,12 +54,15 @@ class Arguments(Decoder):
         *("_own", "_paths", "_program", "_snapshot", "_versions", "_written", "_writing"),
         *("args", "bound", "function", "has_live", "kwargs", "mapped", "writes"),
         *("_carried", "_read_tables", "_spill", "_taken", "_traced", "_unsettled", "defaults"),
+        *("_are_unchanged", "_decoded"),
     )
 
     def __init__(self, call: Call, program: Program, versions: Versions, paths: Any) -> None:
         self._call, self._program, self._versions, self._paths = call, program, versions, paths
         self._inputs = call.inputs
         self._spill: Spill | None = None  # The large argument that is being decoded.
+        self._decoded: list[tuple[Spill, Decoded]] = []  # Those that a later task may have too.
+        self._are_unchanged = False
         self._groups: dict[int, list[Any]] = {}
         self._taken: dict[int, list[Any] | None] = {}  # Inputs that end here: objects by position.
         self._kept: dict[Any, Any] = {}  # Inputs that later tasks can use too, by key.
@@ -117,7 +118,9 @@ class Arguments(Decoder):
             return self.value(marshal.loads(data))
         self._spill = spill = spill_of(data)
         try:
-            return spill.decode(self)
+            decoded = spill.decode(self)
+            self._decoded += [(spill, decoded)] * decoded.is_reusable
+            return decoded.value
         finally:
             self._spill = None
 
@@ -138,7 +141,7 @@ class Arguments(Decoder):
         if own and self.flat == len(own):
             self._before = marshal.dumps(own, MARSHAL_VERSION)
         elif own:
-            self._snapshot = Snapshot(self._values(), self._foreign(), self.mapped)
+            self._snapshot = Snapshot(self._values(), self._foreign(), self.mapped, own)
             self._unsettled = forms.unsettled(self.objects, self._own)
             own += arrays.bases(own)
         own += self.wrappers
@@ -146,7 +149,7 @@ class Arguments(Decoder):
             if type(kept) is Loaded:
                 own += kept.objects
         self._held = own
-        self._counts = own and list(map(sys.getrefcount, own))
+        self._counts = count_references(own)
 
     def verify(self) -> None:
         """Raise TaskMisuse if the task changed something that it may only read."""
@@ -163,6 +166,8 @@ class Arguments(Decoder):
                 self._compare_own()
         elif self._snapshot is not None and not self._snapshot.holds():
             self._compare_own()
+        else:
+            self._are_unchanged = True
         for kept in list(self._kept.values()) if self._kept else ():
             if type(kept) is Loaded and not kept.snapshot.holds():
                 self._traced.append(kept.key)
@@ -174,13 +179,13 @@ class Arguments(Decoder):
 
     def may_have_kept(self) -> bool:
         """Return whether anything new refers to an object that the task may only read."""
-        return bool(self._held) and any(
-            map(operator.lt, self._counts, map(sys.getrefcount, self._held))
-        )
+        return bool(self._held and risen(self._held, self._counts))
 
     def release(self, *, reusable: bool) -> None:
         """End the call, once its outputs are stored and its result is dropped."""
-        if self._kept and reusable and not self.may_have_kept():
+        if (self._kept or self._decoded) and reusable and not self.may_have_kept():
+            for spill, decoded in self._decoded if self._are_unchanged else ():
+                spill.spare = decoded
             for key in self._traced:
                 self._kept.pop(key, None)
             for key, kept in self._kept.items():
@@ -305,8 +310,7 @@ class Arguments(Decoder):
 
     def kept_objects(self) -> list[Any]:
         """Return the read objects, and the blocks of arrays, that something new refers to."""
-        risen = list(map(operator.lt, self._counts, map(sys.getrefcount, self._held)))
-        return list(itertools.compress(self._held, risen))
+        return risen(self._held, self._counts)
 
     def holder_of(self, instance: Any) -> str:
         """Name a value that the task was given and that holds this object."""

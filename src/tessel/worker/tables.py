@@ -1,24 +1,38 @@
 """The items of a large argument's tables are decoded once; see `tessel.values.tables`.
 
 They cannot change, so tasks share them. Each task gets its own list or dict around them.
+
+An argument of many plain containers, such as a dict of records, is decoded once as a whole. A task
+that has neither changed it nor kept any part of it leaves it for the next.
 """
 
 import marshal
+import math
 from typing import Any, NamedTuple
 
 import xxhash
 
-from tessel.values import codec, tables
+from tessel.values import codec, nodes, tables
 from tessel.values.decoder import Decoder
 from tessel.values.nodes import Node
+from tessel.values.snapshot import MANY_OBJECTS
 
 _MAX_SPILLS, MAX_SPILL_BYTES = 16, 2**25
+_CONTAINERS = nodes.LIST, nodes.DICT, nodes.TUPLE, nodes.SET, nodes.FROZENSET
 
 
 class _Items(NamedTuple):
     values: list[Any]
     objects: list[Any]  #: Those that have numbers: model dates, and what they were made from.
     caches: list[list[int]]
+
+
+class Decoded(NamedTuple):
+    value: Any
+    first: int  #: The number of its first object. Its nodes name objects by number.
+    objects: list[Any]
+    wrappers: list[Any]
+    is_reusable: bool
 
 
 class Spill:
@@ -30,9 +44,25 @@ class Spill:
         self._dicts: dict[int, dict[Any, Any]] = {}
         self._uses = 0  # Most blobs come only once, so the second use looks for tables.
 
-    def decode(self, decoder: Decoder) -> Any:
+        self._lowest: float | None = None  # See `_lowest_number`.
+        self.spare: Decoded | None = None  #: As a task has left it.
+
+    def decode(self, decoder: Decoder) -> Decoded:
+        first, wrappers = len(decoder.objects), len(decoder.wrappers)
+        spare, self.spare = self.spare, None
+        if spare is not None and spare.first == first:
+            decoder.objects += spare.objects
+            decoder.wrappers += spare.wrappers
+            return spare
         self._uses += 1
-        return decoder.value(marshal.loads(self._data))
+        tree = marshal.loads(self._data)
+        value = decoder.value(tree)
+        if len(decoder.objects) < first + MANY_OBJECTS or self._uses < 2:
+            return Decoded(value, first, [], [], False)
+        if self._lowest is None:
+            self._lowest = _lowest_number(tree)
+        parts = decoder.objects[first:], decoder.wrappers[wrappers:]
+        return Decoded(value, first, *parts, self._lowest >= first)
 
     def items(self, items: list[Node] | int, decoder: Decoder) -> list[Any]:
         if isinstance(items, int):
@@ -60,6 +90,22 @@ class Spill:
 
     def is_unchanged(self) -> bool:
         return all(tables.caches_of(it.values) == it.caches for it in self._known if it.caches)
+
+
+def _lowest_number(tree: Node) -> float:
+    """Return the least that a tree names, or -1 unless it has only containers and constants."""
+    lowest, unvisited = math.inf, [tree]
+    for node in unvisited:
+        if type(node) is not tuple:
+            pass
+        elif node[0] in _CONTAINERS:
+            parts = node[1:] if node[0] == nodes.DICT else node[1:2]
+            unvisited += (item for part in parts if type(part) is list for item in part)
+        elif node[0] == nodes.SEEN:
+            lowest = min(lowest, node[1])
+        elif not tables.are_constant([node]):
+            return -1
+    return lowest
 
 
 _spills: dict[int, Spill] = {}  # By checksum, oldest use first.

@@ -60,7 +60,7 @@ class Loaded:
             self.objects = decoder.objects + decoder.wrappers + arrays.bases(decoder.objects)
         self.tables = defaults.among(self.numbered)
         self.unsettled = forms.strictly_unsettled(self.numbered)
-        self.snapshot = Snapshot(self.group, {}, self.mapped)
+        self.snapshot = Snapshot(self.group, {}, self.mapped, () if stand_ins else self.numbered)
 
 
 class Versions:
