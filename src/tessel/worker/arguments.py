@@ -61,7 +61,7 @@ class Arguments(Decoder):
         self._call, self._program, self._versions, self._paths = call, program, versions, paths
         self._inputs = call.inputs
         self._spill: Spill | None = None  # The large argument that is being decoded.
-        self._decoded: list[tuple[Spill, Decoded]] = []  # Those that a later task may have too.
+        self._decoded: list[Decoded] = []  # Those that a later task may have too.
         self._are_unchanged = False
         self._groups: dict[int, list[Any]] = {}
         self._taken: dict[int, list[Any] | None] = {}  # Inputs that end here: objects by position.
@@ -118,9 +118,7 @@ class Arguments(Decoder):
             return self.value(marshal.loads(data))
         self._spill = spill = spill_of(data)
         try:
-            decoded = spill.decode(self)
-            self._decoded += [(spill, decoded)] * decoded.is_reusable
-            return decoded.value
+            return spill.decode(self, self._decoded)
         finally:
             self._spill = None
 
@@ -184,8 +182,8 @@ class Arguments(Decoder):
     def release(self, *, reusable: bool) -> None:
         """End the call, once its outputs are stored and its result is dropped."""
         if (self._kept or self._decoded) and reusable and not self.may_have_kept():
-            for spill, decoded in self._decoded if self._are_unchanged else ():
-                spill.spare = decoded
+            for decoded in self._decoded if self._are_unchanged else ():
+                decoded.spill.spare = decoded
             for key in self._traced:
                 self._kept.pop(key, None)
             for key, kept in self._kept.items():

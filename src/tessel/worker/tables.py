@@ -28,11 +28,11 @@ class _Items(NamedTuple):
 
 
 class Decoded(NamedTuple):
+    spill: "Spill"
     value: Any
     first: int  #: The number of its first object. Its nodes name objects by number.
     objects: list[Any]
     wrappers: list[Any]
-    is_reusable: bool
 
 
 class Spill:
@@ -47,22 +47,24 @@ class Spill:
         self._lowest: float | None = None  # See `_lowest_number`.
         self.spare: Decoded | None = None  #: As a task has left it.
 
-    def decode(self, decoder: Decoder) -> Decoded:
+    def decode(self, decoder: Decoder, reusable: list[Decoded] | None = None) -> Any:
+        """Add to `reusable` what may become the `spare`, once the task has ended."""
         first, wrappers = len(decoder.objects), len(decoder.wrappers)
         spare, self.spare = self.spare, None
-        if spare is not None and spare.first == first:
+        if spare is not None and spare.first == first and reusable is not None:
             decoder.objects += spare.objects
             decoder.wrappers += spare.wrappers
-            return spare
+            reusable.append(spare)
+            return spare.value
         self._uses += 1
         tree = marshal.loads(self._data)
         value = decoder.value(tree)
-        if len(decoder.objects) < first + MANY_OBJECTS or self._uses < 2:
-            return Decoded(value, first, [], [], False)
-        if self._lowest is None:
-            self._lowest = _lowest_number(tree)
-        parts = decoder.objects[first:], decoder.wrappers[wrappers:]
-        return Decoded(value, first, *parts, self._lowest >= first)
+        if len(decoder.objects) >= first + MANY_OBJECTS and self._uses > 1:
+            self._lowest = _lowest_number(tree) if self._lowest is None else self._lowest
+            if self._lowest >= first and reusable is not None:
+                parts = decoder.objects[first:], decoder.wrappers[wrappers:]
+                reusable.append(Decoded(self, value, first, *parts))
+        return value
 
     def items(self, items: list[Node] | int, decoder: Decoder) -> list[Any]:
         if isinstance(items, int):
@@ -118,6 +120,6 @@ def spill_of(data: memoryview) -> Spill:
         while _spills and (
             len(_spills) >= _MAX_SPILLS or sum(s.size for s in _spills.values()) > MAX_SPILL_BYTES
         ):
-            del _spills[next(iter(_spills))]
+            _spills.pop(next(iter(_spills))).spare = None  # It refers to its spill.
     _spills[key] = spill
     return spill
