@@ -37,7 +37,7 @@ trace = Trace()
 
 def end_scout(why: object = None) -> NoReturn:
     try:
-        trace("ends:", why)
+        trace(f"ends, after {1000 * time.process_time():.0f} ms:", why)
     finally:
         posix._exit(0)
 

@@ -35,10 +35,16 @@ def _put_plainly(disk: Disk, path: str, layers: list[Layer], guarded: bool) -> N
     if f"{os.getcwd()}/".startswith(f"{path}/"):
         Disk.put(disk, path, layers, guarded)
         return
-    tree.remove(path)
-    if layers[0].content.items or len(layers) > 1:
-        os.makedirs(os.path.dirname(path), exist_ok=True)
-        build(path, layers, disk.old_content(path))
+    if not (layers[0].content.items or layers[1:]):
+        tree.remove(path)
+        return
+    os.makedirs(folder := os.path.dirname(path), exist_ok=True)
+    build(draft := f"{folder}/{disk._draft}.scout", layers, disk.old_content(path))
+    try:
+        os.rename(draft, path)
+    except OSError:  # One of the two is a folder.
+        tree.remove(path)
+        os.rename(draft, path)
 
 
 class Runtime:
