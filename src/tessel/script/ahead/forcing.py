@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 
 from tessel.script.ahead.link import AheadLink, Wait
 from tessel.script.ahead.roles import Call, Knowledge, Role
-from tessel.script.ahead.scouts import Finisher
+from tessel.script.ahead.scouts import Finisher, Spine
 from tessel.script.ahead.script import Script
 from tessel.system.own_time import time
 
@@ -24,6 +24,10 @@ if TYPE_CHECKING:
 _SECONDS = 8.0  # That the script waits for scouts, in all. Their tasks may be waiting for it.
 _EVERY_TIME = 32  # After so many calls or waits, scouts come at powers of two.
 _TRIES = 200
+
+
+class _Hasty(Spine):
+    _is_new = False  # It begins at a call, and not in its parent's wait.
 
 
 class Forced(Script):
@@ -66,7 +70,7 @@ class Forced(Script):
     def _send_first(self) -> Role | None:
         """Let a scout go first, and wait until it has ended."""
         self._link.ready()
-        fork = partial(self._forker.fork_spine, is_in_wait=False)
+        fork = partial(self._forker.fork_spine, role=_Hasty)
         tries = map(
             self._forker.fork_finisher if self.how == "patient" else fork, [self._scope] * _TRIES
         )

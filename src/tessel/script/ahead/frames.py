@@ -14,11 +14,13 @@ from typing import NamedTuple
 
 from tessel.cpython._calling import place_of
 from tessel.paths.hooks import unwatched
+from tessel.script.ahead.habits import number_of
 from tessel.usercode.gating import sources, turns
 from tessel.usercode.gating.syntax import imported_names, root_name, walk
 from tessel.values.modules import is_tessel_file
 
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_CALLERS = 3  # A wrapper around a task has one line for many uses.
 _TASK = "_variant.<locals>.call"  # What the script calls, in `script.tasks`.
 _COMPREHENSIONS = "<listcomp>", "<setcomp>", "<dictcomp>"
 
@@ -39,9 +41,10 @@ class Spot(NamedTuple):
     """An instruction of some code."""
 
     code: CodeType  #: `place_of` holds while it is alive.
+    line: int  #: A hash. Python moves a call to another instruction once it has run a few times.
     is_users: bool = False
     is_librarys: bool = False
-    name: str = ""  #: Its file and position.
+    number: int = 0  #: For its file and position, the same in every process.
     bodies: tuple[turns.Loop, ...] = ()  #: The loops whose turn it is in, from the outermost in.
     heads: tuple[turns.Loop, ...] = ()  #: Those for which it gets the next item.
     may_be_called_back: bool = False
@@ -52,7 +55,7 @@ class Spot(NamedTuple):
 
 
 #: One run of a loop: the loop or, for a library's, the place that has called it; and their frame.
-Run = tuple[turns.Loop | str, Tag]
+Run = tuple[turns.Loop | int, Tag]
 
 
 class Found(NamedTuple):
@@ -69,7 +72,7 @@ _spots: dict[int, Spot] = {}
 def spot_of(frame: FrameType) -> Spot:
     if (spot := _spots.get(place := place_of(frame))) is None:
         with unwatched:
-            spot = _spots[place] = _look_at(frame.f_code, frame.f_lasti)
+            spot = _spots[place] = _look_at(frame)
     return spot
 
 
@@ -88,6 +91,12 @@ def outwards(frame: FrameType | None) -> Iterator[tuple[FrameType, Spot]]:
         frame = frame.f_back
 
 
+def line_of(frame: FrameType) -> int:
+    """Return a number for the user's line and its callers. It is the same in every process."""
+    users = (spot.number for _, spot in outwards(frame) if spot.is_users)
+    return hash(tuple(itertools.islice(users, _CALLERS))) % 2**32
+
+
 def loops_around(innermost: FrameType) -> list[Found]:
     """Return them from the outermost in."""
     found: list[Found] = []
@@ -99,7 +108,7 @@ def loops_around(innermost: FrameType) -> list[Found]:
         if caller and spot.may_be_called_back:
             is_direct = caller[1].callee in (None, spot.code.co_name) or not spot.is_users
             if has_library or not is_direct:
-                run = caller[1].name, tag_of(caller[0])
+                run = caller[1].number, tag_of(caller[0])
                 found.append(Found(run, caller[1], tag_of(frame), heads))
                 heads = ()
         if spot.is_users:
@@ -111,12 +120,13 @@ def loops_around(innermost: FrameType) -> list[Found]:
     return found
 
 
-def _look_at(code: CodeType, offset: int) -> Spot:
-    file = code.co_filename
+def _look_at(frame: FrameType) -> Spot:
+    code, offset, file = frame.f_code, frame.f_lasti, frame.f_code.co_filename
+    own = hash((id(code), frame.f_lineno))
     if is_tessel_file(file) or file.startswith("<frozen importlib"):
-        return Spot(code, may_be_called_back=code.co_qualname == _TASK)
+        return Spot(code, own, may_be_called_back=code.co_qualname == _TASK)
     if not sources.is_users(file):
-        return Spot(code, is_librarys=True)
+        return Spot(code, own, is_librarys=True)
     line, end_line, column, end = next(itertools.islice(code.co_positions(), offset // 2, None))
     position = line or 0, column or 0
     loops = [each for each in code.co_consts if type(each) is turns.Loop and each.has(position)]
@@ -125,8 +135,9 @@ def _look_at(code: CodeType, offset: int) -> Spot:
     is_function = bool(code.co_flags & inspect.CO_OPTIMIZED) and code.co_name not in _COMPREHENSIONS
     return Spot(
         code,
+        own,
         is_users=True,
-        name=f"{file}:{line}:{column}:{end}",
+        number=number_of(f"{file}:{line}:{column}:{end}"),
         bodies=tuple(each for each in loops if each.has_in_body(position)),
         heads=tuple(each for each in loops if not each.has_in_body(position)),
         may_be_called_back=is_function and not is_resumable,

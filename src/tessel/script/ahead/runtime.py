@@ -104,7 +104,11 @@ class Runtime:
         with files.lock, unwatched:
             paths = [path for path, each in files._table.entries.items() if each.ticket >= ticket]
             for path in reversed(paths):
-                files._publisher._abandon(path)
+                files._table.remove(path)
+                files._publisher._shown.pop(path, None)
+                files._disk.release(path)
+                if files._disk._aside.pop(path, None):
+                    tree.remove(path)  # It is a placeholder.
         return paths
 
     def updated_paths(self) -> list[str]:

@@ -9,6 +9,8 @@ import sys
 from types import FrameType
 from typing import TYPE_CHECKING, NoReturn
 
+import xxhash
+
 from tessel.protocol.ahead import NO_KIND, Give
 from tessel.script.ahead import words
 from tessel.script.ahead.ending import end_scout, limit_computing, trace
@@ -95,17 +97,11 @@ class Finisher(_Scout):
 
 
 class Spine(_Scout):
-    def __init__(
-        self,
-        link: ScoutLink,
-        forker: "Forker",
-        known: Knowledge,
-        scope: Turn,
-        *,
-        is_in_wait: bool = True,
-    ) -> None:
+    _is_new = True  # Its first wait is its parent's.
+    _word = words.Word.LEFT
+
+    def __init__(self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn) -> None:
         super().__init__(link, forker, known, scope)
-        self._is_new = is_in_wait  # Its first wait is its parent's.
         self._leaving: tuple[Turn, Catcher] | None = None
         self._barren = self._dry = self._unpaced = self._found = 0
         self._habit = (self._free_turns() or [scope])[-1].loop.habit
@@ -197,9 +193,16 @@ class Spine(_Scout):
         self._taint = taint if self._taint or not self._calls else None
         if taint:
             tainted |= dict.fromkeys(range(first, first + 1 + call[4]), taint)
+        if not (self._found or self._calls) and self._scope is self._stack.root:
+            self._tell_of_first(call)
         self._calls.append(call)
         del self._calls[_PACE_CALLS:]
         self._awaits_own |= not self._known.is_helper(call[1])
+
+    def _tell_of_first(self, call: Call) -> None:
+        if turned := self._stack.compare(self._skipped)[1]:
+            digest = xxhash.xxh3_64_intdigest(call[2])
+            self._link.say(words.write(self._word, turned.habit.number, digest))
 
     def _look_for_chain(self) -> None:
         """Calls that read what skipped ones make, or that repeat them, show a chain at no cost."""
@@ -302,8 +305,7 @@ class Spine(_Scout):
             self._leaving = None
         if dry := next((turn for turn in left if turn.is_dry), None):
             self._forget(dry)
-        has_ended = all(turn.loop is not left[0].loop for turn in self._stack.turns)
-        if has_ended and left[0].loop.has_gaps and not self._dry_turn():
+        if left[0].loop.has_gaps and self._stack.has_ended(left[0].loop) and not self._dry_turn():
             self._give_up()  # What follows a loop needs all of its turns.
 
     def _forget(self, turn: Turn) -> None:
@@ -316,3 +318,20 @@ class Spine(_Scout):
             self._tainted[path if runtime.exists(path) else f"missing {path}"] = self._skipped
         for each in self._stack.turns:
             each.began = each.began if each.is_owned else self._now()
+
+
+class Probe(Spine):
+    """It carries one turn through. If its next call is not the spine's, leaving will not do."""
+
+    _word = words.Word.CARRIED
+
+    def __init__(self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn) -> None:
+        super().__init__(link, forker, known, scope)
+        self._habit.rung = Rung.CARRY
+
+    def _note_call(self, call: Call) -> None:
+        self._tell_of_first(call)
+        self._end("it has got to the next turn")
+
+    def _end(self, why: object) -> NoReturn:
+        end_scout(why)

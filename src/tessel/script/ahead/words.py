@@ -11,6 +11,8 @@ _FORM = struct.Struct("<BIQ")
 class Word(enum.IntEnum):
     CHAIN = 0  #: Each turn of a loop needs the last.
     DONE = 1  #: The script's own spine ends, with calls made in so many turns.
+    #: The digest of the first call of the loop's next turn, if the present one is left, or carried.
+    LEFT, CARRIED = 2, 3
 
 
 def write(word: Word, habit: int, count: int = 0) -> ahead.Word:
