@@ -67,7 +67,7 @@ class Record:
     """
 
     def __init__(self) -> None:
-        self._made, self._wasted = Counter[int](), Counter[int]()
+        self._made, self._wasted, self._due = Counter[int](), Counter[int](), Counter[int]()
 
     def note_made(self, line: int) -> None:
         self._made[line] += 1
@@ -76,10 +76,11 @@ class Record:
             self._wasted[line] //= 2
 
     def note_wasted(self, line: int) -> bool:
-        """Return whether scouts should act otherwise from now on."""
-        before = self.is_doubtful(line), self.is_unlikely(line)
+        """Return whether to start scouts that know it. They also know more of the results."""
         self._wasted[line] += 1
-        return before != (self.is_doubtful(line), self.is_unlikely(line))
+        if is_due := self._wasted[line] >= self._due[line] and self.is_doubtful(line):
+            self._due[line] = 4 * self._wasted[line]
+        return is_due
 
     def is_doubtful(self, line: int) -> bool:
         return self._wasted[line] >= max(_LEAST_WASTE, self._made[line] // 2)

@@ -8,13 +8,17 @@ from typing import TYPE_CHECKING, Any
 
 from tessel.ambient import limits, signals
 from tessel.paths import probes
+from tessel.paths.describe import Describer
 from tessel.paths.disk import Disk
 from tessel.paths.hooks import unwatched
+from tessel.paths.names import Name
+from tessel.paths.operands import OCCUPIED
 from tessel.paths.placing import Layer, build
 from tessel.paths.undeclared.checks import Checker, Stale
 from tessel.script.ahead.ending import end_scout
 from tessel.system.conditions import Condition
 from tessel.trees import tree
+from tessel.undo import is_placeholder
 
 if TYPE_CHECKING:
     from tessel.script.session import Session
@@ -51,6 +55,7 @@ class Runtime:
     def __init__(self, session: "Session") -> None:
         self._session, self._files = session, session._files
         self._is_retiring, self._limits = False, dict[int, int]()
+        self._forgotten: set[str] = set()  # The outputs of the last turn that was left.
 
     def before_fork(self) -> None:
         """In the script."""
@@ -69,6 +74,9 @@ class Runtime:
         for table in session._link.staged, staging._asked, staging.written:
             table.clear()
         files._disk.put = partial(_put_plainly, files._disk)  # type: ignore[method-assign]
+        files._disk._set_aside = lambda path: False  # type: ignore[method-assign]
+        files._disk._aside.clear()
+        files._describer._mode_on_disk = self._mode_on_disk  # type: ignore[method-assign]
         retirer = files.retirer
         retirer._queue.clear()
         retirer._failures.clear()
@@ -107,9 +115,16 @@ class Runtime:
                 files._table.remove(path)
                 files._publisher._shown.pop(path, None)
                 files._disk.release(path)
-                if files._disk._aside.pop(path, None):
-                    tree.remove(path)  # It is a placeholder.
+        self._forgotten = set(paths) or self._forgotten
         return paths
+
+    def _mode_on_disk(self, mode: int, name: Name) -> int | None:
+        """If each turn writes one file, the script will find the last turn's there."""
+        if mode & tree.WRITE and not mode & (tree.READ | tree.DIRECTORY):
+            is_known = name.real in self._files._snapshots.known
+            if is_placeholder(name.real) or (name.real in self._forgotten and not is_known):
+                return mode | OCCUPIED | tree.REPLACES
+        return Describer._mode_on_disk(self._files._describer, mode, name)
 
     def updated_paths(self) -> list[str]:
         """Return those that the call which was described last both reads and writes."""

@@ -104,6 +104,7 @@ class Spine(_Scout):
         super().__init__(link, forker, known, scope)
         self._leaving: tuple[Turn, Catcher] | None = None
         self._barren = self._dry = self._unpaced = self._found = 0
+        self._unfinished = 0  # Turns whose calls had not ended when it came by.
         self._habit = (self._free_turns() or [scope])[-1].loop.habit
         self._skipped: list[Turn] = []  # The stack at the last skip.
         self._calls: list[Call] = []  # Since then,
@@ -134,7 +135,7 @@ class Spine(_Scout):
         if not is_new:
             self._look_for_chain()
             if self._awaits_own:  # Even if it has ended, a finisher does the rest sooner.
-                link.hold_back()
+                self._unfinished += not link.hold_back()
             elif link.obtain(wait, is_patient=False):
                 return None
             if finisher := self._hand_over():
@@ -318,6 +319,17 @@ class Spine(_Scout):
             self._tainted[path if runtime.exists(path) else f"missing {path}"] = self._skipped
         for each in self._stack.turns:
             each.began = each.began if each.is_owned else self._now()
+
+
+class Vanguard(Spine):
+    """It forks nothing, and so fills the slots while the spine is still forking finishers."""
+
+    def _hand_over(self) -> None:
+        if self._unfinished > 2 * self._known.slots:
+            self._end("it has filled the slots")
+
+    def _end(self, why: object) -> NoReturn:
+        _Scout._end(self, why)
 
 
 class Probe(Spine):
