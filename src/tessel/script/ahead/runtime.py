@@ -18,6 +18,7 @@ from tessel.paths.undeclared.checks import Checker, Stale
 from tessel.script.ahead.ending import end_scout
 from tessel.system.conditions import Condition
 from tessel.trees import tree
+from tessel.trees.sights import status_of
 from tessel.undo import is_placeholder
 
 if TYPE_CHECKING:
@@ -51,10 +52,16 @@ def _put_plainly(disk: Disk, path: str, layers: list[Layer], guarded: bool) -> N
         os.rename(draft, path)
 
 
+def _size_at(path: str) -> bytes:
+    status = status_of(path)
+    return b" %d" % status.st_size if status else b" "
+
+
 class Runtime:
     def __init__(self, session: "Session") -> None:
         self._session, self._files = session, session._files
         self._is_retiring, self._limits = False, dict[int, int]()
+        self._sizes: dict[str, bytes] = {}  # As last described, of files that calls overwrite.
         self._forgotten: set[str] = set()  # The outputs of the last turn that was left.
 
     def before_fork(self) -> None:
@@ -75,7 +82,9 @@ class Runtime:
             table.clear()
         files._disk.put = partial(_put_plainly, files._disk)  # type: ignore[method-assign]
         files._disk._set_aside = lambda path: False  # type: ignore[method-assign]
+        self._sizes = {path: _size_at(old) for path, old in files._disk._aside.items()}
         files._disk._aside.clear()
+        files._describer._old_size = self._old_size  # type: ignore[method-assign]
         files._describer._mode_on_disk = self._mode_on_disk  # type: ignore[method-assign]
         retirer = files.retirer
         retirer._queue.clear()
@@ -125,6 +134,12 @@ class Runtime:
             if is_placeholder(name.real) or (name.real in self._forgotten and not is_known):
                 return mode | OCCUPIED | tree.REPLACES
         return Describer._mode_on_disk(self._files._describer, mode, name)
+
+    def _old_size(self, path: str) -> bytes:
+        if path in self._sizes and (is_placeholder(path) or not probes.exists(path)):
+            return self._sizes[path]
+        self._sizes[path] = size = Describer._old_size(self._files._describer, path)
+        return size
 
     def updated_paths(self) -> list[str]:
         """Return those that the call which was described last both reads and writes."""
