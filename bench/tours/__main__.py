@@ -7,6 +7,7 @@ the figures.
 
 import argparse
 import asyncio
+import gc
 import json
 import math
 import os
@@ -25,7 +26,7 @@ import psutil
 import uvloop
 
 from bench.clusters import TESSEL
-from bench.tours import study
+from bench.tours import model
 from bench.tours.nodes import Fleet, Node
 from tessel.net.cluster import Cluster
 from tessel.net.connection import listen
@@ -33,6 +34,8 @@ from tessel.net.head_client import HeadClient
 from tessel.protocol import nodes
 from tessel.protocol.heads import Member, NodeStatus
 from tessel.system import processor
+
+STUDY = Path(__file__).with_name("study.py")
 
 
 class RealTimeFleet(Fleet):
@@ -123,7 +126,7 @@ async def measure(folder, options):
     asyncio.get_running_loop().set_exception_handler(on_fault)
     fleet, size = RealTimeFleet(options.nodes * options.slots), (options.members, options.years)
     machines = await start_machines(fleet, Cluster(folder / "cluster"), options)
-    words = "run", "--quiet", "--cluster", folder / "cluster", study.__file__, *size
+    words = "run", "--quiet", "--cluster", folder / "cluster", STUDY, *size
     command = list(map(str, [*TESSEL, *words, options.seconds, options.outer]))
     (folder / "work").mkdir()
     with open(folder / "log", "w") as log:
@@ -134,11 +137,11 @@ async def measure(folder, options):
         finally:
             script.kill()
     seconds, lines = time.time() - began, (folder / "log").read_text().splitlines()
-    if study.expected(*size) not in lines:
+    if model.expected(*size) not in lines:
         sys.exit("\n".join(["The answer is wrong or missing.", *lines[-40:]]))
     phases = (line.split()[1:] for line in lines if line.startswith("phase"))
     figures = {f"{name}_s": float(when) - began for name, when, _ in phases}
-    lengths = study.lengths(*size, options.seconds)
+    lengths = model.lengths(*size, options.seconds)
     ideal = max(lengths.sum() / fleet.slots, lengths.sum(axis=1).max())
     figures |= {
         "slots_full_s": max(0, fleet.full_at - began),
@@ -164,6 +167,7 @@ def main():
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    gc.disable()  # Its pauses would stop all nodes at once.
     os.umask(0o022)  # The nodes' reports assume it.
     with tempfile.TemporaryDirectory() as folder:
         place = "--cluster", f"{folder}/cluster"

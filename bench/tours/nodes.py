@@ -14,7 +14,7 @@ from functools import partial
 import msgspec
 import numpy as np
 
-from bench.tours import study
+from bench.tours import model
 from tessel.node.attempts import Attempt
 from tessel.node.bundles import Bundles
 from tessel.node.sharing import share_extents
@@ -31,8 +31,8 @@ from tessel.values.report import TaskReport
 from tessel.values.uses import Old, Read, Uses
 
 _SHORT_SECONDS, _HANDLING_SECONDS, _SYNC_SECONDS = 1e-4, 2e-3, 0.012
-_MODE, _FIELD_BYTES = 0o100644, 8 * study.CELLS
-_ARRAY = b"".join(codec.encode_simple([np.zeros(study.CELLS)]))[:-_FIELD_BYTES]  # Its header.
+_MODE, _FIELD_BYTES = 0o100644, 8 * model.CELLS
+_ARRAY = b"".join(codec.encode_simple([np.zeros(model.CELLS)]))[:-_FIELD_BYTES]  # Its header.
 _FILE = bytes(tree.pack_one(_MODE, bytes(_FIELD_BYTES)))[_FIELD_BYTES:]  # Its trailer.
 _NONE = b"\x01N"
 _decode = msgspec.msgpack.Decoder(Body).decode
@@ -56,20 +56,20 @@ def _call(name, call, inputs):
     if name == "step":
         config = marshal.loads(call.arguments)[3][1]
         state = np.frombuffer(inputs[0], offset=len(_ARRAY)).copy()
-        study.advance(state, config["year"])
+        model.advance(state, config["year"])
         data, report = state.tobytes(), _REPORTS[b"<replacing 0>" not in call.arguments]
         outputs = report, _NONE, _ARRAY + data, data + _FILE
         return config["seconds"], dict(enumerate(outputs, ticket))
     if name == "diagnose":
         outputs = [b"\x01g" + inputs[0][_FIELD_BYTES - 8 : _FIELD_BYTES]]
     elif name == "spin_up":
-        outputs = [_ARRAY + study.start(marshal.loads(call.arguments)[0]).tobytes()]
+        outputs = [_ARRAY + model.start(marshal.loads(call.arguments)[0]).tobytes()]
     elif name == "add":
         outputs = [_NONE, inputs[0][:_FIELD_BYTES] + bytes(94)]
     else:
         assert name == "tessel.replay", name
         total = np.frombuffer(inputs[0] or _ARRAY + bytes(_FIELD_BYTES), offset=len(_ARRAY))
-        logs = (np.frombuffer(log, count=study.CELLS) for log in inputs[1:])
+        logs = (np.frombuffer(log, count=model.CELLS) for log in inputs[1:])
         outputs = [_ARRAY + sum(logs, total).tobytes()]
     return _SHORT_SECONDS, dict(enumerate(outputs, ticket + 1))
 
