@@ -24,7 +24,7 @@ import msgspec
 import numpy as np
 
 from bench.fleet import expected, studies
-from tessel.client.link import DEFAULT_WINDOW_BYTES
+from tessel.client.window import default_window
 from tessel.core import tours
 from tessel.core.hosts import Host
 from tessel.core.master import Master, Spool
@@ -43,7 +43,7 @@ from tessel.store.transfer import Transfers
 
 CALL, MESSAGE, FETCH, HANDSHAKE, TASK, TRIP = 60e-6, 20e-6, 150e-6, 3e-3, 500e-6, 5e-3  # Seconds.
 APPEND, APPENDED_BYTE, PAUSE, SILENCE = 20e-3, 50e-9, 1e-3, 6.0
-_CONNECTED_SECONDS, _FIELD = 45, 2200
+_CONNECTED_SECONDS, _FIELD, _UNREAD_BATCHES = 45, 2200, 12
 SPIN_UP, STEP, DIAGNOSE, ADD, RESTART, NOTE, RENAME, COMPUTE, SHOW, REPLAY = range(10)
 _NAMES = "spin_up step diagnose add_to_mean write_restart note_times".split()  # noqa: SIM905
 _NAMES += [f"tessel.{name}" for name in ("on_paths", "compute", "show", "replay")]
@@ -326,6 +326,7 @@ class World:
         master.inbox.take_turn(clock)
         master.now = clock()
         step = master.advance()
+        master.is_full = master.has_more_to_do
         self._observer.on_step(step)
         self._owed += MESSAGE * len({host for host, _ in step.to_nodes})
         spent = clock() - self.now
@@ -358,7 +359,8 @@ class World:
 
     def _submit(self):
         before = self._script.calls
-        if self._script.taken - self._progress.released < self._options.window:
+        is_heard = len(self._urgent) < _UNREAD_BATCHES and not self._master.is_lagging
+        if is_heard and self._script.taken - self._progress.released < self._options.window:
             if not (batches := list(itertools.islice(self._batches, 8))):
                 self.submitted_at = self.now
                 return
@@ -394,7 +396,7 @@ def main():
     parser = argparse.ArgumentParser("python -m bench.fleet.paper", description=__doc__)
     for name, default in ("nodes", 800), ("slots", 64), ("members", 187_500), ("years", 6):
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--window", type=int, default=DEFAULT_WINDOW_BYTES, help="bytes")
+    parser.add_argument("--window", type=int, default=default_window(), help="bytes")
     parser.add_argument("--sum-every", type=int)
     parser.add_argument("--seconds", type=float, default=400, help="of work for each slot")
     parser.add_argument("--speed", type=float, default=1, help="the master's core, over this one")
