@@ -16,7 +16,7 @@ KINDS = [Kind("step", 1, b""), Kind("reader", 2, b""), Kind("tessel.compute", 3,
 
 class Script:
     def __init__(self):
-        self.steps, self.work, self._ticket = [], 0.0, 1
+        self.steps, self.work, self.window, self._ticket = [], 0.0, 10**9, 1
 
     def call(self, kind, seconds, inputs=(), sizes=(20,), keep=()):
         """Return the outputs. The script lets go of the inputs, but for `keep`."""
@@ -52,7 +52,7 @@ def play(script):
     """Return the seconds that the job took, and its master."""
     with tempfile.TemporaryDirectory() as folder, mock.patch.object(masters, "KINDS", KINDS):
         world = _Calm(0, folder, NODES)
-        world.program = Program(script.steps, 10**9, varies=False)
+        world.program = Program(script.steps, script.window, varies=False)
         world.store_bytes = 10**10
         world.checker.inspect = lambda master: None  # It is slow, and other tests are for it.
         world.start_run()

@@ -1,0 +1,228 @@
+"""Tours keep every promise through faults, and cost no job time that plain units would not."""
+
+import random
+from collections import Counter
+from unittest import mock
+
+import pytest
+
+from tessel.core.commits import Commits
+from tessel.core.tables import DONE
+from tests.simulator.calm import CORES, LIFTED, NODES, READER, STEP, Script, members, play
+from tests.simulator.nodes import Workers
+from tests.simulator.program import Call, Program
+from tests.simulator.touring import eagerly, simulate_ensemble, touring
+from tests.simulator.world import World, scaled_down, simulate
+
+SLOTS = NODES * CORES
+
+
+@pytest.mark.parametrize("first", range(0, 60, 10))
+def test_the_promises_hold_for_ensembles(first):
+    with eagerly() as tally:
+        seeds = range(first, first + 10)
+        outcomes = [simulate_ensemble(seed, crowded=seed % 5 == 0).outcome for seed in seeds]
+    assert "finished" in outcomes
+    assert tally["toured"] > 100 and tally["given_back"] and tally["Hurry"]
+
+
+@pytest.mark.parametrize("first", range(0, 30, 10))
+def test_the_promises_hold_for_any_program(first):
+    with eagerly() as tally:
+        outcomes = [simulate(seed).outcome for seed in range(first, first + 10)]
+    assert "finished" in outcomes and tally["toured"]
+
+
+@pytest.mark.parametrize("first", [0, 10])
+def test_the_promises_hold_while_masters_come_and_go(first):
+    faults = "pause_master", "cut_from_master", "kill_master"
+    with eagerly():
+        worlds = [simulate_ensemble(seed, faults) for seed in range(first, first + 10)]
+    assert any(world.run.master.adoptions.adopted for world in worlds)
+
+
+def test_a_tour_that_outlives_its_lost_leg_is_caught(monkeypatch):
+    monkeypatch.setattr(Commits, "follow", lambda *_: None)
+    with eagerly(), pytest.raises(AssertionError):
+        for seed in range(200):
+            simulate_ensemble(seed, ["cut_from_peers", "full_disk"])
+
+
+class Story:
+    """Members of 5 s steps, on three nodes of two cores. The checker judges every step."""
+
+    def __init__(self, world):
+        self.world, self.starts, self.ended_at = world, Counter(), {}
+
+    def begin(self, count, years, size=20, then=()):
+        """Step `year` of member `member`, counting from 0, is task `1 + member * years + year`."""
+        steps, last = [], []
+        for task in range(1, 1 + count * years):
+            read = (2 * task - 2,) if (task - 1) % years else ()
+            steps += [("call", Call(0, b"%d" % task, read, (size,), 5.0))]
+            steps += [("drop", version) for version in read]
+            last += [] if task % years else [2 * task]
+        self.world.program = Program([*steps, *then, ("sync", last)], 10**9, varies=True)
+        self.world.start_run()
+
+    def at(self, seconds):
+        self.world.clock.after(seconds - self.world.clock.now, lambda: None)
+        self.world.clock.run_until(lambda: False, seconds)
+
+    def finish(self):
+        world = self.world
+        assert world.clock.run_until(lambda: world.run.finished, world.clock.now + 1000)
+        world.checker.finished(world.run)
+        return world.clock.now
+
+
+@pytest.fixture
+def story(tmp_path):
+    def count(_, call):
+        story.starts[task := int(call.arguments)] += 1
+        story.ended_at[task] = story.world.clock.now + call.seconds
+
+    with scaled_down(), touring() as tally, mock.patch.object(Workers, "on_start", count):
+        story = Story(World(0, tmp_path, nodes=3, cores=2))
+        story.world.store_bytes = 10**9
+        yield story
+    assert tally["toured"] > len(story.starts) / 2
+
+
+@pytest.mark.parametrize(("size", "limit"), [(20, 16), (30_000, 46)])
+def test_a_finished_step_is_soon_durable(story, size, limit):
+    story.begin(18, 30, size)
+    state, waits = story.world.run.master.graph.tasks.state, []
+    for now in range(450):
+        story.at(now)
+        waits += [now - at for task, at in story.ended_at.items() if state[task] != DONE]
+    assert limit / 2 < max(waits) < limit
+
+
+@pytest.mark.parametrize("size", [20, 5000, 30_000])
+def test_a_master_that_is_back_from_a_pause_adopts_held_and_running_turns(story, size):
+    story.begin(18, 10, size)
+    story.at(42)
+    story.world.run.paused = True
+    story.at(90)
+    story.world.run.resume()
+    story.finish()
+    assert set(story.starts.values()) == {1}
+    assert story.world.run.master.adoptions.adopted > 6
+
+
+def test_a_death_costs_only_the_nodes_last_leg(story):
+    story.begin(18, 20)
+    story.at(100)
+    story.world.nodes["1"].kill()
+    assert story.finish() < 100 + (18 * 20 * 5 - 100 * 6) / 4 + 25
+    assert 0 < story.starts.total() - 18 * 20 <= 2 * 4
+
+
+def test_a_draining_node_gives_its_chains_back(story):
+    story.begin(9, 20)
+    story.at(40)
+    story.world.drain("1")
+    story.at(50)
+    assert not story.world.nodes["1"].node.status().busy_cores
+    story.finish()
+    assert set(story.starts.values()) == {1}
+
+
+def test_the_chain_that_the_script_waits_for_goes_first(story):
+    """Taking turns with the others, it would end with them, at 150 s."""
+    story.begin(18, 10, then=[("sync", [2 * 100])])
+    story.at(70)
+    assert 2 * 100 in story.world.run.synced and not story.world.run._awaited()
+    assert story.world.run.master.graph.tasks.state[100] == DONE
+
+
+def uneven(seconds):
+    return lambda luck, member: lambda: seconds * luck.uniform(0.7, 1.3)
+
+
+def time_major(count, years, window=10**9):
+    script, luck, states = Script(), random.Random(0), [[]] * count
+    for _ in range(years):
+        states = [script.call(STEP, luck.uniform(0.7, 1.3), state) for state in states]
+    script.window = window
+    return script
+
+
+def stencil(count, years):
+    script, luck = Script(), random.Random(0)
+    row = [script.call(STEP, 1.0)[0] for _ in range(count)]
+    for _ in range(years):
+        around = [[row[at - 1], row[at], row[(at + 1) % count]] for at in range(count)]
+        new = [script.call(STEP, luck.uniform(0.9, 1.1), read, keep=read)[0] for read in around]
+        script.steps += [("drop", version) for version in row]
+        row = new
+    return script
+
+
+def cycles(count, *, waits):
+    """Members take four steps. An analysis of them all then gives each its next state."""
+    script, luck, analysis = Script(), random.Random(0), []
+    for _ in range(5):
+        ends = []
+        for _ in range(count):
+            state = script.call(STEP, luck.uniform(0.7, 1.3), analysis, keep=analysis)
+            for _ in range(3):
+                state = script.call(STEP, luck.uniform(0.7, 1.3), state)
+            ends += state
+        analysis = script.call(READER, 0.3, ends)
+        script.steps += [("sync", analysis)] * waits
+    return script
+
+
+def with_other_work():
+    """Beside the ensemble, each member's last state has a long reader, and there are lone tasks."""
+    script = members(0, 2 * SLOTS, 8, uneven(1.0), reader=0.5)
+    for _ in range(8 * SLOTS):
+        script.steps.append(("drop", *script.call(READER, 0.5)))
+    return script
+
+
+JOBS = {
+    "three waves": lambda: members(0, 3 * SLOTS, 12, uneven(1.0)),
+    "a wave and a bit": lambda: members(0, SLOTS + 8, 12, uneven(1.0), lifted=2),
+    "half a wave": lambda: members(0, SLOTS // 2, 12, uneven(1.0)),
+    "time-major": lambda: time_major(2 * SLOTS + 5, 20),
+    "time-major, in a small window": lambda: time_major(2 * SLOTS + 5, 20, window=120_000),
+    "cycles": lambda: cycles(SLOTS + 10, waits=False),
+    "cycles that wait": lambda: cycles(SLOTS, waits=True),
+    "other work": with_other_work,
+}
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_tours_are_about_as_quick_as_a_master_that_costs_nothing(job):
+    plain = play(JOBS[job]())[0]
+    with touring() as tally:
+        toured = play(JOBS[job]())[0]
+    print(job, plain, toured, tally)
+    assert tally["toured"] > 100 and toured < 1.05 * plain
+
+
+@pytest.mark.parametrize(
+    "job", [lambda: stencil(SLOTS, 10), lambda: members(0, SLOTS, 4, uneven(200))]
+)
+def test_coupled_steps_and_long_ones_are_not_held_up(job):
+    plain = play(job())[0]
+    with touring() as tally:
+        assert play(job())[0] == pytest.approx(plain, rel=0.002)
+    assert not tally
+
+
+def test_a_light_task_that_many_members_read_waits_for_no_step():
+    script = Script()
+    script.steps.append(("sync", script.call(STEP, 1.0, script.call(LIFTED, 1e-4))))
+    for _ in range(3):  # The first calls of a function never tour.
+        base = script.call(LIFTED, 1e-4)
+    for _ in range(SLOTS):
+        state = script.call(STEP, 1.0, base, keep=base)
+        for _ in range(3):
+            state = script.call(STEP, 1.0, state)
+    with touring() as tally:
+        assert play(script)[0] < 5.5
+    assert tally["toured"]
