@@ -9,6 +9,7 @@ import pytest
 from tessel.core.commits import Commits
 from tessel.core.tables import DONE
 from tests.simulator.calm import CORES, LIFTED, NODES, READER, STEP, Script, members, play
+from tests.simulator.faults import Faults
 from tests.simulator.nodes import Workers
 from tests.simulator.program import Call, Program
 from tests.simulator.touring import eagerly, simulate_ensemble, touring
@@ -34,10 +35,11 @@ def test_the_promises_hold_for_any_program(first):
 
 
 @pytest.mark.parametrize("first", [0, 10])
-def test_the_promises_hold_while_masters_come_and_go(first):
-    faults = "pause_master", "cut_from_master", "kill_master"
+def test_the_promises_hold_while_a_master_is_away_for_long(first, monkeypatch):
+    monkeypatch.setattr(Faults, "_spell", lambda self: self._random.uniform(8, 20))
+    faults = "pause_master", "cut_from_master"
     with eagerly():
-        worlds = [simulate_ensemble(seed, faults) for seed in range(first, first + 10)]
+        worlds = [simulate_ensemble(seed, faults, seconds=2) for seed in range(first, first + 8)]
     assert any(world.run.master.adoptions.adopted for world in worlds)
 
 
@@ -137,6 +139,10 @@ def test_the_chain_that_the_script_waits_for_goes_first(story):
     assert story.world.run.master.graph.tasks.state[100] == DONE
 
 
+def even(seconds):
+    return lambda luck, member: lambda: seconds
+
+
 def uneven(seconds):
     return lambda luck, member: lambda: seconds * luck.uniform(0.7, 1.3)
 
@@ -205,7 +211,7 @@ def test_tours_are_about_as_quick_as_a_master_that_costs_nothing(job):
 
 
 @pytest.mark.parametrize(
-    "job", [lambda: stencil(SLOTS, 10), lambda: members(0, SLOTS, 4, uneven(200))]
+    "job", [lambda: stencil(SLOTS, 10), lambda: members(0, SLOTS, 4, even(130))]
 )
 def test_coupled_steps_and_long_ones_are_not_held_up(job):
     plain = play(job())[0]

@@ -50,10 +50,10 @@ def eagerly():
         yield tally
 
 
-def ensemble(random, slots):
+def ensemble(random, slots, seconds):
     """Return members that step a state and reduce a history, in either order of the two loops."""
     members, years = random.choice([2, slots, 3 * slots]), random.choice([4, 12])
-    members, seconds = min(members, 150 // years), random.choice([0.005, 0.1, 0.5])
+    members, seconds = min(members, 150 // years), seconds or random.choice([0.005, 0.1, 0.5])
     sizes, raise_rate = random.choices(_SIZES, k=2), random.choice([0, 0, 0.01])
     steps, states, results, ticket = [], {}, [], 1
 
@@ -79,10 +79,10 @@ def ensemble(random, slots):
     return Program(steps, random.choice([20_000, 10**9]), varies=random.random() < 0.5)
 
 
-def simulate_ensemble(seed, faults=(), crowded=False):
+def simulate_ensemble(seed, faults=(), crowded=False, seconds=0):
     with scaled_down(crowded=crowded), tempfile.TemporaryDirectory() as folder:
         world = World(seed, folder, faults=faults)
-        world.program = ensemble(world.random, len(world.nodes) * world.cores)
+        world.program = ensemble(world.random, len(world.nodes) * world.cores, seconds)
         if crowded:
             world.crowd()
         world.outcome = world.play()

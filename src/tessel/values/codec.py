@@ -35,6 +35,7 @@ _CONSTANT_TAGS = nodes.ATOM_TUPLE, nodes.SCALAR
 _ALIGNMENT = 64
 _NOTES = 5  # A position in a tree form; see `literals.PASSED`.
 #: Smaller blocks are copied out, so that a small array does not keep a mapping alive.
+_JOINED_BYTES = 256  # Constants longer than this are not worth a copy into one list.
 _MAPPED_BYTES = 64 * 1024
 checksum: Callable[[Any], int] = xxhash.xxh3_64_intdigest
 _form, _after_form = operator.itemgetter(0), operator.itemgetter(slice(1, None))
@@ -276,7 +277,10 @@ def decode_constants(groups: list[Any], versions: Sequence[int] = ()) -> list[An
         )
     ):
         return None
-    loaded: list[Any] = marshal.loads(nodes.marshalled_list(list(map(_after_form, groups))))
+    if sum(map(len, groups)) > _JOINED_BYTES * len(groups):
+        loaded: list[Any] = list(map(marshal.loads, map(_after_form, groups)))
+    else:
+        loaded = marshal.loads(nodes.marshalled_list(list(map(_after_form, groups))))
     if not has_trees:
         return originals.each_restored(loaded, versions)
     members = [item[0][0] if type(item) is tuple else item for item in loaded]
