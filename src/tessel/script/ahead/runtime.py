@@ -8,13 +8,18 @@ from typing import TYPE_CHECKING, Any
 
 from tessel.ambient import limits, signals
 from tessel.paths import probes
+from tessel.paths.describe import Describer
 from tessel.paths.disk import Disk
 from tessel.paths.hooks import unwatched
+from tessel.paths.names import Name
+from tessel.paths.operands import OCCUPIED
 from tessel.paths.placing import Layer, build
 from tessel.paths.undeclared.checks import Checker, Stale
 from tessel.script.ahead.ending import end_scout
 from tessel.system.conditions import Condition
 from tessel.trees import tree
+from tessel.trees.sights import status_of
+from tessel.undo import is_placeholder
 
 if TYPE_CHECKING:
     from tessel.script.session import Session
@@ -35,16 +40,29 @@ def _put_plainly(disk: Disk, path: str, layers: list[Layer], guarded: bool) -> N
     if f"{os.getcwd()}/".startswith(f"{path}/"):
         Disk.put(disk, path, layers, guarded)
         return
-    tree.remove(path)
-    if layers[0].content.items or len(layers) > 1:
-        os.makedirs(os.path.dirname(path), exist_ok=True)
-        build(path, layers, disk.old_content(path))
+    if not (layers[0].content.items or layers[1:]):
+        tree.remove(path)
+        return
+    os.makedirs(folder := os.path.dirname(path), exist_ok=True)
+    build(draft := f"{folder}/{disk._draft}.scout", layers, disk.old_content(path))
+    try:
+        os.rename(draft, path)
+    except OSError:  # One of the two is a folder.
+        tree.remove(path)
+        os.rename(draft, path)
+
+
+def _size_at(path: str) -> bytes:
+    status = status_of(path)
+    return b" %d" % status.st_size if status else b" "
 
 
 class Runtime:
     def __init__(self, session: "Session") -> None:
         self._session, self._files = session, session._files
         self._is_retiring, self._limits = False, dict[int, int]()
+        self._sizes: dict[str, bytes] = {}  # As last described, of files that calls overwrite.
+        self._forgotten: set[str] = set()  # The outputs of the last turn that was left.
 
     def before_fork(self) -> None:
         """In the script."""
@@ -63,6 +81,11 @@ class Runtime:
         for table in session._link.staged, staging._asked, staging.written:
             table.clear()
         files._disk.put = partial(_put_plainly, files._disk)  # type: ignore[method-assign]
+        files._disk._set_aside = lambda path: False  # type: ignore[method-assign]
+        self._sizes = {path: _size_at(old) for path, old in files._disk._aside.items()}
+        files._disk._aside.clear()
+        files._describer._old_size = self._old_size  # type: ignore[method-assign]
+        files._describer._mode_on_disk = self._mode_on_disk  # type: ignore[method-assign]
         retirer = files.retirer
         retirer._queue.clear()
         retirer._failures.clear()
@@ -98,8 +121,25 @@ class Runtime:
         with files.lock, unwatched:
             paths = [path for path, each in files._table.entries.items() if each.ticket >= ticket]
             for path in reversed(paths):
-                files._publisher._abandon(path)
+                files._table.remove(path)
+                files._publisher._shown.pop(path, None)
+                files._disk.release(path)
+        self._forgotten = set(paths) or self._forgotten
         return paths
+
+    def _mode_on_disk(self, mode: int, name: Name) -> int | None:
+        """If each turn writes one file, the script will find the last turn's there."""
+        if mode & tree.WRITE and not mode & (tree.READ | tree.DIRECTORY):
+            is_known = name.real in self._files._snapshots.known
+            if is_placeholder(name.real) or (name.real in self._forgotten and not is_known):
+                return mode | OCCUPIED | tree.REPLACES
+        return Describer._mode_on_disk(self._files._describer, mode, name)
+
+    def _old_size(self, path: str) -> bytes:
+        if path in self._sizes and (is_placeholder(path) or not probes.exists(path)):
+            return self._sizes[path]
+        self._sizes[path] = size = Describer._old_size(self._files._describer, path)
+        return size
 
     def updated_paths(self) -> list[str]:
         """Return those that the call which was described last both reads and writes."""
