@@ -41,7 +41,7 @@ def draw_complaint(complaint, faults=()):
 
 
 def test_an_attempt_with_other_arguments_is_caught(monkeypatch):
-    monkeypatch.setattr(matching, "without_times", lambda arguments: b"")
+    monkeypatch.setattr(matching, "_serve_alike", lambda *_: True)
     draw_complaint("a call has another's result")
 
 
