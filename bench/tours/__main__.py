@@ -30,7 +30,7 @@ from bench.clusters import TESSEL
 from bench.tours import model
 from bench.tours.nodes import Fleet, Node
 from tessel.net.cluster import Cluster
-from tessel.net.connection import listen
+from tessel.net.connection import listen, pulse_between_reads
 from tessel.net.head_client import HeadClient
 from tessel.protocol import nodes
 from tessel.protocol.heads import Member, NodeStatus
@@ -112,7 +112,9 @@ async def watch(script, fleet, machines, options, most_steps=math.inf):
         if fleet.now > shown_at + 10:
             shown_at, busy = fleet.now, fleet.busy / fleet.slots
             print(
-                f"s={shown_at - began:.0f} busy={busy:.0%} master_cpu_s={seconds:.1f}", flush=True
+                f"s={shown_at - began:.0f} busy={busy:.0%} master_cpu_s={seconds:.1f}",
+                *(f"{name}={fleet.counts[name]}" for name in ("script_mb", "master_mb")),
+                flush=True,
             )
     return seconds
 
@@ -193,6 +195,7 @@ def main():
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     gc.disable()  # Its pauses would stop all nodes at once.
+    pulse_between_reads()
     os.umask(0o022)  # The nodes' reports assume it.
     with tempfile.TemporaryDirectory() as folder:
         place = "--cluster", f"{folder}/cluster"
