@@ -8,6 +8,7 @@ import pytest
 
 from tessel.core.commits import Commits
 from tessel.core.tables import DONE
+from tessel.protocol.nodes import Cause, Returned
 from tests.simulator.calm import CORES, LIFTED, NODES, READER, STEP, Script, members, play
 from tests.simulator.faults import Faults
 from tests.simulator.nodes import Workers
@@ -137,6 +138,21 @@ def test_the_chain_that_the_script_waits_for_goes_first(story):
     story.at(70)
     assert 2 * 100 in story.world.run.synced and not story.world.run._awaited()
     assert story.world.run.master.graph.tasks.state[100] == DONE
+
+
+def test_turns_take_more_cores_on_a_node_where_one_was_felled(story):
+    story.begin(18, 10)
+    story.at(22)
+    node = story.world.nodes["1"]
+    (workers,) = node.pools
+    workers.kill(unit := next(iter(workers.running)))
+    workers._session.on_worker(unit, Returned(unit, Cause.FELLED, "was felled"))
+    story.at(32)
+    assert len(workers.running) == 1
+    story.at(100)
+    assert len(workers.running) == 2
+    story.finish()
+    assert story.starts.total() == 18 * 10 + 1
 
 
 def even(seconds):

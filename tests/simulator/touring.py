@@ -8,7 +8,6 @@ from unittest import mock
 from tessel.core import tours
 from tessel.node import legs
 from tessel.node import tours as node_tours
-from tessel.protocol.tours import Hurry, Leg, Relieve
 from tests.simulator.program import Call, Program
 from tests.simulator.world import World, scaled_down
 
@@ -20,11 +19,11 @@ def touring(**more):
     """Yield a count of what happens to tours."""
     tally, on_leg, on_order = Counter(), tours.Tours.on_leg, node_tours.Tours.on_order
 
-    def count_leg(self, host, leg: Leg, now):
+    def count_leg(self, host, leg, now):
         tally.update(legs=1, toured=len(leg.tickets), given_back=len(leg.given_back))
         on_leg(self, host, leg, now)
 
-    def count_order(self, order: Relieve | Hurry):
+    def count_order(self, order):
         tally[type(order).__name__] += 1
         on_order(self, order)
 

@@ -23,11 +23,20 @@ class Relieve(Message):
     chains: int = 0
 
 
+class Narrow(Message):
+    """From now on, each turn keeps so many cores from others; see `core/crowding.py`."""
+
+    width: int
+
+
 class Hurry(Message):
     """The script is waiting for this call of a tour."""
 
     tour: int
     ticket: int
+
+
+Order = Relieve | Narrow | Hurry
 
 
 class Leg(Message):

@@ -48,11 +48,6 @@ class Trust:
         is_known = self._graph.tasks.kind[task] in self.user_kinds or site in self._factor
         return is_known and site not in self.sites
 
-    def is_undecided(self, task: int) -> bool:
-        """Whether its line uses undeclared files, and has yet to earn trust or blame."""
-        site = self._graph.tasks.site[task]
-        return site in self.suspects and site not in self._factor
-
     def any_may_use_files(self, unit: Sequence[int]) -> bool:
         if not (self.user_kinds or self._factor):
             return False
