@@ -7,6 +7,7 @@ Nothing restarts a node that is killed. Each job's answer is checked against the
 
 import argparse
 import contextlib
+import json
 import os
 import re
 import subprocess
@@ -19,9 +20,7 @@ from pathlib import Path
 
 import numpy as np
 
-from bench.clusters import live_nodes
 from bench.crowd.killer import Killer
-from tessel.system.errors import ClusterError
 
 HERE, MB = Path(__file__).parent, 2**20
 ORACLE = HERE.parents[1] / "tests" / "oracle"
@@ -103,9 +102,11 @@ class Crowd:
         deadline = time.monotonic() + self._options.limit
         while time.monotonic() < deadline:
             time.sleep(1)
-            with contextlib.suppress(ClusterError, ConnectionError):
-                if len(live_nodes(self._top / "cluster")) >= count:
-                    return
+            words = "-m", "tessel", "status", "--json", f"--cluster={self._top}/cluster"
+            text = subprocess.run([self._options.python, *words], capture_output=True).stdout
+            state = json.loads(text) if text else {"heads": [], "nodes": []}
+            if sum(each["ready"] for each in state["heads"] + state["nodes"]) > count:
+                return
         sys.exit("the cluster has not started; is its port free?")
 
     def _tessel(self, name: str, command: str, *words: str) -> Process:

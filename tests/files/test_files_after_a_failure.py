@@ -22,20 +22,22 @@ def run_year(restart: ReadWriteFile, year):
         Path("../ahead").touch()
 
 @task
-def check():
+def check(fails):
+    if not fails:
+        return
     while not os.path.exists("../ahead"):
         time.sleep(0.01)
     Path("../failed").touch()
     raise FloatingPointError("the model blew up")
 
-try:  # Only the first failure keeps the versions from before it.
-    sync(task(int)("no number"))
-except ValueError:
-    pass
+def checks(*fails):
+    return [check(each) for each in fails]
+
+sync(checks(*[False] * 300))  # The failure of a line with so many calls keeps no versions.
 for year in range(4):
     run_year("restart", year)
     if year == 1:
-        check()
+        checks(True)
 """
 
 

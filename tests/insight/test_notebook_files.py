@@ -126,6 +126,21 @@ def test_a_file_returns_if_the_same_cells_do_other_work(tmp_path):
     assert {path.name for path in work.glob("*.out")} == {"wet.out", "dry.out"}
 
 
+@pytest.mark.parametrize(
+    ("name", "is_edited", "count"),
+    [("uuid.uuid4().hex", False, 1), ("time.time_ns()", False, 1), ("uuid.uuid4()", True, 2)],
+)
+def test_a_part_that_the_same_cells_make_again_does_not_return(name, is_edited, count, tmp_path):
+    for go in range(2):
+        with kernel(tmp_path, **NAMED) as notebook:
+            notebook.run(SETUP)
+            notebook.run(f"import time, uuid; factor = {go * is_edited}")
+            notebook.run(f"open(f'part-{{{name}}}.out', 'w').close()")
+            if go:
+                shut_down(notebook)
+    assert len(list(tmp_path.glob("*.out"))) == count
+
+
 def test_a_kernel_whose_first_call_was_refused_does_not_finish_the_job(tmp_path):
     (tmp_path / "table").write_text("head ")
     with kernel(tmp_path, **NAMED) as notebook:

@@ -89,6 +89,7 @@ class Guest:
         """Forget what loading a program did: it sets variables, and a library may draw or seed."""
         self.state = None
         exits.handlers.clear()
+        exits.methods.clear()
         loggers.forget()
         for generator in GENERATORS:
             generator.scramble()
@@ -113,6 +114,7 @@ class Guest:
             guard.expect_same(generators.untouched, True)
             guard.expect_empty(figures.managers)
             guard.expect_empty(exits.handlers)
+            guard.expect_empty(exits.methods)
             guard.expect_empty(logged_warnings.told)
             guard.expect_attribute(self, "_taken", None)
             self.aside.watch(contents.watched, guard)

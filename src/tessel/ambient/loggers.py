@@ -111,6 +111,8 @@ def watch() -> None:
 
 
 def tell() -> None:
+    if hooks.in_worker:
+        _flush_own_handlers()
     _forget_uses()
     events, _events[:] = _events[:], []
     for event in events:
@@ -129,6 +131,15 @@ def tell() -> None:
         for logger in _users_of(owner) if _plain(_form_of(owner)) != _plain(before) else ():
             hooks.tell("logger altered", str(logger.name))
             vars(owner).update(before)
+
+
+def _flush_own_handlers() -> None:
+    """They are about to be dropped. Line by line, Python's exit would write what they hold."""
+    for logger, touch in [*_touched.items()]:
+        for handler in logger.handlers:
+            if handler not in touch.before["handlers"] and getattr(handler, "flushOnClose", True):
+                with contextlib.suppress(OSError, ValueError):  # As `logging.shutdown` does.
+                    handler.flush()
 
 
 def forget() -> None:

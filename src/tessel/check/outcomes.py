@@ -90,7 +90,7 @@ class Outcomes:
         return right, normal
 
     def _rehearse(self, way: str) -> _Outcome:
-        job, options = transaction.job_of(os.getcwd(), self._title), self._options
+        job, options = transaction.job_here(self._options, self._title), self._options
         code = f"from {rehearsal.__name__} import main; main()"
         with tempfile.NamedTemporaryFile() as notes, tempfile.TemporaryFile("a+b") as output:
             words = [notes.name, way, self._title, str(options.script), *options.arguments]

@@ -4,8 +4,6 @@ It is a resume that skips no task: the job's changes go back first, and its own 
 log. If it gets to its end, its files stand.
 """
 
-import os
-
 from tessel import undo
 from tessel.client.link import JobStopped
 from tessel.client.options import RunOptions
@@ -17,7 +15,7 @@ from tessel.undo.earlier import converting
 
 def join_unfinished(options: RunOptions) -> None:
     title = wanted_by(options).title
-    job = transaction.job_of(os.getcwd(), title)
+    job = transaction.job_here(options, title)
     if not (undo.is_open(job) or converting.may_concern(job, title)):
         return
     if undo.live_run(job):

@@ -39,7 +39,7 @@ def choose(job: Job, choice: Choice, expected: str | None) -> Index | None:
     """Return the index that a run is to use. Refuse if there must be one that is not here."""
     index, flag = find(job), flags.read(job)
     if choice.moved_from and not index:
-        index = _find_moved(job, os.path.realpath(choice.moved_from))
+        index = find_moved(job, os.path.realpath(choice.moved_from))
     if choice.keep or choice.fresh:
         return index
     if index:
@@ -51,11 +51,11 @@ def choose(job: Job, choice: Choice, expected: str | None) -> Index | None:
         if expected and not (expected.startswith(index.id) or index.is_finished or choice.undo):
             raise superseded()
     elif flag and not machines.is_same(flag.identity, job.identity):
-        _check_copy(job, flag)
+        check_copy(job, flag)
     elif flag or expected:
         raise missing(flag.folder if flag else stores.root_for(job.directory))
     else:
-        _check_unflagged(job)
+        check_unflagged(job)
     return index
 
 
@@ -135,7 +135,7 @@ def _stores(job: Job, title: str, *places: str) -> Iterator[str]:
         yield from (f"{root}/{name}" for name in files.names_in(root) if name.startswith(title))
 
 
-def _find_moved(job: Job, old: str) -> Index | None:
+def find_moved(job: Job, old: str) -> Index | None:
     flag, copies = flags.read(job), dict[tuple[str, str], Index]()
     for folder in _stores(job, job.name.partition("-")[0], job.directory, old):
         if (index := Index.load(folder)) and files.is_within(index.directory, {old}):
@@ -170,7 +170,7 @@ def _unless_shared(index: Index, job: Job) -> Index:
     return index
 
 
-def _check_copy(job: Job, flag: flags.Flag) -> None:
+def check_copy(job: Job, flag: flags.Flag) -> None:
     """A copy may begin a job of its own, unless the files that it starts from are half updated."""
     if (index := Index.load(flag.folder)) and flag.token.startswith(index.id):
         records = run.records() if (run := index.standing()) else []
@@ -180,7 +180,7 @@ def _check_copy(job: Job, flag: flags.Flag) -> None:
     raise _copied(job, flag.directory, flag.folder)
 
 
-def _check_unflagged(job: Job) -> None:
+def check_unflagged(job: Job) -> None:
     """A plain copy has no flag. It has all of a stopped job's files, and is younger than those."""
     born_ns = machines.birth_of(job.directory) or os.lstat(job.directory).st_ctime_ns
     for folder in _stores(job, job.name.partition("-")[0], job.directory):

@@ -11,6 +11,7 @@ leave the files that plain Python does.
 import json
 import os
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,6 +19,8 @@ from tessel.undo import asides, files, looks, machines, stores
 from tessel.undo.jobs import Index, Job, LoggedRun, State, short_digest
 from tessel.undo.rewinding import Rewound
 
+_ATTRIBUTE, _MARKER = "user.tessel-undo-", f"{stores.PREFIX}marker-"
+_MOST_LISTED = 5000  # Each new job looks, so a huge folder must not delay it.
 _UNPLACED = "marker"  # In a run's folder. Moving it out succeeds once, and never after `unmark`.
 _PLACE = "marker-place"  # Its path, by which `intercept/log.c` does so before an update.
 
@@ -51,6 +54,18 @@ def read(job: Job) -> Flag | None:
     found = filter(None, map(files.load, [*_files(job), _marker(job)]))
     flags = (Flag(*fields) for fields in found)
     return next(flags, None)
+
+
+def of_all_jobs(directory: str) -> list[Flag]:
+    """Return the attributes and markers that a folder has."""
+    found = []
+    with suppress(OSError):
+        names = (name for name in os.listxattr(directory) if name.startswith(_ATTRIBUTE))
+        found += [json.loads(os.getxattr(directory, name)) for name in names]
+    with suppress(OSError), os.scandir(directory) as entries:
+        paths = (entry.path for entry in islice(entries, _MOST_LISTED))
+        found += filter(None, (files.load(path) for path in paths if _MARKER in path))
+    return [Flag(*fields) for fields in found]
 
 
 def put_up(job: Job, index: Index) -> None:
@@ -143,7 +158,7 @@ def _has_updates(run: LoggedRun) -> bool:
 
 
 def _marker(job: Job) -> str:
-    return f"{job.directory.rstrip('/')}{stores.PREFIX}marker-{short_digest(job.title)}"
+    return f"{job.directory.rstrip('/')}{_MARKER}{short_digest(job.title)}"
 
 
 def _remove_marker(job: Job) -> None:
@@ -153,7 +168,7 @@ def _remove_marker(job: Job) -> None:
 
 
 def _attribute(job: Job) -> str:
-    return f"user.tessel-undo-{short_digest(job.title)}"
+    return _ATTRIBUTE + short_digest(job.title)
 
 
 def _file_beside(root: str, job: Job) -> str:

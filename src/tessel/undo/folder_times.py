@@ -45,11 +45,13 @@ def note_restored(run: LoggedRun, paths: Iterable[str]) -> None:
 
 
 def restore(run: LoggedRun) -> None:
-    """This run has just been undone, to go again. Give folders the times that it had been told."""
+    """This run has just been undone. Give folders the times that it had been told."""
     records, began = run.records(), run.entry.began_ns
     told = {e.path: e.c for e in reversed(records) if e.kind == Kind.PRESENT and 0 < e.c < began}
     changed = changed_paths(records)
-    for folder in filter(files.is_folder, told.keys() & set(map(os.path.dirname, changed))):
+    strangers = {run.relocate(path) for _, later in run.noted(_LIST) for path in later}
+    folders = told.keys() & set(map(os.path.dirname, changed)) - strangers
+    for folder in filter(files.is_folder, folders):
         others = {f"{folder}/{name}" for name in files.names_in(folder)} - changed
         found = map(files.status_of, filterfalse(stores.is_inside, others))
         if not any(each and each.st_ctime_ns > began for each in found):

@@ -16,6 +16,7 @@ from itertools import chain
 from os import lstat
 
 from tessel.undo import applying, asides, files, looks, plans, rows, stores
+from tessel.undo.cells import Twins
 from tessel.undo.choices import Notify, named
 from tessel.undo.footprints import Footprint, undone_paths
 from tessel.undo.jobs import WENT_BACK, Index, LoggedRun, State
@@ -168,6 +169,7 @@ class _Settling:
         self._has_gone_back = any(each.noted(WENT_BACK) for each in later)
         self._later = Footprint(later, plan)
         self._met = self._find_met(run) if is_edited else set()  # Before any of them returns.
+        self._twins = Twins(run, later, self._later.new)
         self._restored = {move.then for move in plan.moves if move.then}
         self._has_whole_logs = not any(run.log[Head.GAVE_UP] for run in later)
 
@@ -228,7 +230,7 @@ class _Settling:
         if path in self._foreign:
             return not files.exists(path)
         is_wanted = self._is_edited and is_work(item, path, self._directory)
-        if not is_wanted or path in self._met:
+        if not is_wanted or path in self._met or self._twins.has_one(item, path):
             return False
         return not files.exists(path) or self._is_unused_original(path)
 

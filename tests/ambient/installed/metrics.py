@@ -21,6 +21,17 @@ class Writer:
         self._thread.join()
 
 
+class Table:
+    """It has no thread."""
+
+    def __init__(self, path):
+        self.rows, self._path = [], path
+        atexit.register(self.close)
+
+    def close(self):
+        Path(self._path).write_text("".join(self.rows))
+
+
 class Drain(threading.Thread):
     def __init__(self, path):
         super().__init__(daemon=True)

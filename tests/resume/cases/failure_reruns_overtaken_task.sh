@@ -1,4 +1,5 @@
 # Tasks update a file before and after a call that fails. The done one's row must stay. With `unsynced`, the script runs ahead of it.
+# With `caught` too, other failures come first. With `trusted`, the failing line has made many calls.
 source "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; mkdir work; cd work
 cat > "$D/study.py" <<P
 import os, time, tessel
@@ -12,11 +13,16 @@ def measure(path: tessel.ReadWriteFile, name):
     with open(path, "a") as file:
         print(name, time.time(), file=file)
 @tessel.task
-def model():
+def model(fails):
+    if not fails:
+        return
     while not gate.exists():
         time.sleep(0.02)
     raise RuntimeError("stop here")
-if "$3" == "second":
+def models(*fails):
+    return [model(each) for each in fails]
+tessel.sync(models(*[False] * 300 * ("$3" == "trusted")))
+for _ in range(5 * ("$3" == "caught")):
     try:
         tessel.sync(tessel.task(lambda: int("an earlier failure"))())
     except ValueError:
@@ -24,7 +30,7 @@ if "$3" == "second":
 first = measure("table", "first")
 if "$2" != "unsynced":
     tessel.sync(first)
-model()
+models(True)
 if "$2" != "control":
     measure("table", "second")
 called.touch()

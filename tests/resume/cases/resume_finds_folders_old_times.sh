@@ -1,8 +1,5 @@
-#: Wrong answers
-#: A resume does not put back the time of a folder in which the stopped run made or removed a file. So a script that picks
-#: the newest folder may pick another. Pick it by name.
-#: Shows: FAULT: it picked new, and then old
-. "$(dirname "$0")/job.bash"
+# The stopped run made a file in the older of two folders. The resume finds that one older still.
+. "$(dirname "$0")/../../open_bugs/scripts/job.bash"
 mkdir old new; touch -d 2020-01-01 old; touch -d 2021-01-01 new
 cat > s.py <<P
 import os, tessel

@@ -1,8 +1,5 @@
-#: Wrong answers
-#: A task appends to a file under `~/.cache`. A resume does not undo that, and yet makes the skipped task's write again. Pass the path through
-#: `tessel.untracked`.
-#: Shows: FAULT: the index has 'rowrow'
-. "$(dirname "$0")/job.bash"; export HOME=$D/user; unset XDG_CACHE_HOME; mkdir -p "$HOME/.cache/model"
+# A task appends to a file under ~/.cache, and the resume skips it.
+. "$(dirname "$0")/../../open_bugs/scripts/job.bash"; export HOME=$D/user; unset XDG_CACHE_HOME; mkdir -p "$HOME/.cache/model"
 cat > job.py <<P
 import os, tessel
 @tessel.task
