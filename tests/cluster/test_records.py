@@ -18,12 +18,12 @@ from tests.cluster.heads import Heads, until
 
 
 @contextlib.contextmanager
-def site_etcd(program, folder):
+def site_etcd(program, folder, *more):
     client, peer = (f"http://{LOOPBACK}:{port}" for port in lasting_ports(2, LOOPBACK))
     options = [f"--data-dir={folder}", f"--initial-cluster=default={peer}"]
     options += [f"--{name}-urls={client}" for name in ("listen-client", "advertise-client")]
     options += [f"--{name}-urls={peer}" for name in ("listen-peer", "initial-advertise-peer")]
-    with subprocess.Popen([program, *options], stderr=subprocess.DEVNULL) as process:
+    with subprocess.Popen([program, *options, *more], stderr=subprocess.DEVNULL) as process:
         try:
             yield client
         finally:

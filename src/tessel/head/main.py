@@ -30,6 +30,7 @@ from tessel.system.errors import ClusterError
 
 if TYPE_CHECKING:
     from tessel.head.keeper import Keeper
+    from tessel.head.site_room import SiteRoom
 
 _ETCD_ENTRY = re.compile(r"member|voter|\.voter\.\d+|\.touch|\.nfs\w+")
 _PORT_SECONDS = 10.0  # For the member of a head that was killed to end.
@@ -86,14 +87,14 @@ def _refuse_others_etcd(data_dir: Path) -> None:
 
 async def _serve(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
     asyncio.get_running_loop().set_exception_handler(log_only_bugs)
-    records, keeper = _open_records(cluster, plan, data_dir)
-    head = Head(cluster, plan.name, data_dir, Jobs(records), keeper)
+    records, keeper, site = _open_records(cluster, plan, data_dir)
+    head = Head(cluster, plan.name, data_dir, Jobs(records), keeper, site)
     duties: list[asyncio.Task[object]] = []
     try:
         await _listen(cluster, plan, head)
         duties += map(asyncio.create_task, (_until_signalled(), head.sweep_forever()))
-        if keeper is not None:
-            duties.append(asyncio.create_task(keeper.run_forever()))
+        if carer := keeper or site:
+            duties.append(asyncio.create_task(carer.run_forever()))
         ended, _ = await asyncio.wait(duties, return_when=asyncio.FIRST_COMPLETED)
         ended.pop().result()
     finally:
@@ -107,7 +108,7 @@ async def _serve(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
 
 def _open_records(
     cluster: Cluster, plan: HeadPlan, data_dir: Path
-) -> tuple[CheckedStore, "Keeper | None"]:
+) -> tuple[CheckedStore, "Keeper | None", "SiteRoom | None"]:
     # What etcd needs is imported late: it would double the start-up time of an embedded cluster.
     settings = cluster.settings()
     if settings.runs_etcd:
@@ -115,15 +116,17 @@ def _open_records(
 
         cluster.check_certificates()
         keeper = Keeper(cluster, plan, data_dir)
-        return keeper.records, keeper
+        return keeper.records, keeper, None
     if settings.site_etcd is not None:
+        from tessel.head.site_room import SiteRoom
         from tessel.records.etcd import EtcdStore
         from tessel.records.gateway import Gateway
 
         site = settings.site_etcd
         gateway = Gateway(site.urls, _site_context(site), _site_login(site))
-        return CheckedStore(EtcdStore(gateway, settings.id)), None
-    return CheckedStore(SqliteStore(data_dir / "records.sqlite")), None
+        store = EtcdStore(gateway, settings.id)
+        return CheckedStore(store), None, SiteRoom(gateway, store)
+    return CheckedStore(SqliteStore(data_dir / "records.sqlite")), None, None
 
 
 def _site_context(site: SiteEtcd) -> ssl.SSLContext:

@@ -31,6 +31,7 @@ from tessel.records.store import StoreUnavailable
 
 if TYPE_CHECKING:
     from tessel.head.keeper import Keeper
+    from tessel.head.site_room import SiteRoom
 
 SWEEP_SECONDS = 1.0
 _PEER_SECONDS = 2.0
@@ -40,11 +41,17 @@ log = logging.getLogger(__name__)
 
 class Head:
     def __init__(
-        self, cluster: Cluster, name: str, data_dir: Path, jobs: Jobs, keeper: "Keeper | None"
+        self,
+        cluster: Cluster,
+        name: str,
+        data_dir: Path,
+        jobs: Jobs,
+        keeper: "Keeper | None",
+        site: "SiteRoom | None" = None,
     ) -> None:
-        """`keeper` looks after this head's etcd member, if it has one."""
+        """`keeper` looks after this head's etcd member, if it has one, or `site` after a site's."""
         self._name, self._data_dir = name, data_dir
-        self._jobs, self._keeper = jobs, keeper
+        self._jobs, self._keeper, self._carer = jobs, keeper, keeper or site
         self.admissions = Admissions(cluster, self.accept)
         self._owner = cluster.settings().owner
         self._prove = cluster.credentials().prove if cluster.settings().site_etcd else None
@@ -224,7 +231,7 @@ class Head:
     async def _overview(self, with_nodes: bool, seconds: float) -> wire.Overview:
         if with_nodes:
             await self._roster.refresh()
-        problem, jobs = self._jobs.damage or (self._keeper.problem if self._keeper else ""), None
+        problem, jobs = self._jobs.damage or (self._carer.problem if self._carer else ""), None
         try:
             async with asyncio.timeout(seconds):
                 jobs = self._masters.views(await (await self._records()).unfinished())
@@ -263,7 +270,7 @@ class Head:
         if self._dropped or not self._roster.settled or not any(job.kept for job in jobs):
             return
         nodes = [view.status for view in self._roster.views() if view.alive]
-        are_records_full = self._keeper is not None and self._keeper.is_nearly_full
+        are_records_full = self._carer is not None and self._carer.is_nearly_full
         is_idle = all(view.status is None for view in self._masters.views(jobs))
         for job in surplus(
             jobs,

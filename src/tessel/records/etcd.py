@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from tessel.records.gateway import Gateway
+from tessel.records.gateway import AT_QUOTA, Gateway
 from tessel.records.store import Span, StoreUnavailable
 
 _TOO_LARGE, _FIRST_PAGE_KEYS = "message larger than max", 8192
@@ -36,6 +36,7 @@ class EtcdStore:
         #: While this is set, only commits that delete are let through. At its quota, etcd would
         #: refuse those too, and no job could be finished or discarded to make room.
         self.nearly_full = ""
+        self.alarm = ""  #: The error, once etcd has refused a commit for its quota.
         self._gateway = gateway
         self._prefix = f"tessel/{cluster_id}/".encode()
 
@@ -77,7 +78,11 @@ class EtcdStore:
         # Even a refused commit is compared, since it may repeat one whose answer was lost.
         compare = [self._compare(*pair) for pair in expect.items()]
         request = {"compare": compare, "success": [] if refusal else writes}
-        reply: _Transaction = await self._gateway.call("kv/txn", request, _Transaction)
+        try:
+            reply: _Transaction = await self._gateway.call("kv/txn", request, _Transaction)
+        except StoreUnavailable as error:
+            self.alarm = str(error) if AT_QUOTA in str(error) else self.alarm
+            raise
         if refusal and reply.succeeded:
             raise StoreUnavailable(refusal)
         return reply.succeeded

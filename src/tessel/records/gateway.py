@@ -1,5 +1,6 @@
 """etcd's JSON gateway. Bytes travel as base64, 64-bit numbers as text, and zeros not at all."""
 
+import re
 import ssl
 from typing import Any
 
@@ -11,7 +12,10 @@ from tessel.records.store import StoreUnavailable
 
 REQUEST_SECONDS = 10.0
 _STALE_TOKEN = "invalid auth token", "revision of auth store is old"
+AT_QUOTA = "database space exceeded"
+_METRIC = re.compile(rb"^(\w+) (\d[\d.]*(?:e[+-]\d+)?)$", re.MULTILINE)
 _ADVICE = {
+    AT_QUOTA: "have its administrator make room, and then run `etcdctl alarm disarm`",
     "404 page not found": "turn its JSON gateway on, with `enable-grpc-gateway: true`",
     "CommonName": "use a client certificate with no CommonName, and --etcd-login",
     "user name is empty": "make the cluster with --etcd-login",
@@ -75,6 +79,16 @@ class Gateway:
         if url == self._urls[0]:
             self._urls.append(self._urls.pop(0))
         raise StoreUnavailable(f"etcd at {url}: {problem}")
+
+    async def metrics(self) -> dict[str, float]:
+        """Return those with no labels, or none if the member does not serve them."""
+        url, timeout = f"{self._urls[0]}/metrics", aiohttp.ClientTimeout(REQUEST_SECONDS)
+        try:
+            async with self._session.get(url, timeout=timeout) as response:
+                found = _METRIC.findall(await response.read())
+            return {name.decode(): float(value) for name, value in found}
+        except (aiohttp.ClientError, TimeoutError, ValueError):
+            return {}
 
     async def has_quorum(self, seconds: float) -> bool:
         """Return whether a linearizable read, which needs a majority, succeeds in time."""
