@@ -6,5 +6,6 @@
 - **Tried, and taken out:** Shortening each word and quoting it again, unless a log is open under the older name. That mended the case. But a
   tester found two new bugs. `tessel discard` failed if such a folder had gone. And a `cp -r` copy of a job that 0.4.0 had stopped, which has no flag,
   was no longer known. Every search for a log would need both names.
-- **Test:** The bug is open, as `copy_with_space_in_name_updates_twice`. Those two are `discarded_job_is_not_undone_if_its_name_had_quotes.sh`, in
-  `tests/resume/cases`, and a script that was run by hand against 0.4.0.
+- **Fix:** No log gets a new name. A run whose own title has no log here works out the title that its command would have had in each folder that a flag or a store names
+  (`undo/titles.py`). A copy is then refused, and a renamed folder or `--moved-from` goes on under the old title. That also mends a script that lies outside the job's folder.
+- **Test:** `tests/resume/test_other_titles.py`. The first of the tester's two is `discarded_job_is_not_undone_if_its_name_had_quotes.sh`, in `tests/resume/cases`.

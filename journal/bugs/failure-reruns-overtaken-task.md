@@ -19,5 +19,8 @@ not run, since that might read it. It let go at the very moment at which that ca
 are at most one for each path. Test: `failure_keeps_unsynced_version.sh`. `test_files_after_a_failure.py` now catches an earlier failure
 first, so that this fix does not apply there. A model-run tester found that it reached its Ctrl-C branch in none of 18 runs, before or after.
 
-**Left.** A trusted line's failure, and any after the first. The master does not know which failures the script has caught, and to keep
-versions for all would grow without bound.
+**Third fix, for failures after the first.** The master does not know which failures the script has caught, and to keep versions for all would grow without bound.
+But a script that goes on calling after a failure has either caught it or not yet heard of it. So failures are grouped by whether their calls were made before an earlier one was known,
+and the first group and the last two keep their versions. Test: `failure_after_caught_ones_keeps_version.sh`. `test_files_after_a_failure.py` now fails on a trusted line instead.
+
+**Left.** A trusted line's failure. Its neighbours' versions were never stored.
