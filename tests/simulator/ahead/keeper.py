@@ -1,4 +1,4 @@
-"""The script's side of promises: it sees a kept call's values long before the master hears of it."""
+"""The script's side of promises: it sees a kept call's values before the master hears of it."""
 
 from collections import deque
 
