@@ -1,0 +1,1 @@
+"""What an adopted call costs the script: `python -m bench.adoption`."""

@@ -45,6 +45,7 @@ from tessel.paths.whereabouts import Whereabouts
 from tessel.protocol.peeks import Layer
 from tessel.protocol.script import Report
 from tessel.protocol.work import SCRATCH_MARK
+from tessel.system.conditions import acquire_if_free
 from tessel.trees import tree
 from tessel.usercode.sites import Sites
 from tessel.values._guard import Guard
@@ -317,7 +318,7 @@ class Files:
                     self._fault, self._checked = self._fault or fault, False
                     self._link.stop(blame(fault, site))
         self._twins.progress(settled)
-        if self._scratch.ended and self._lock.acquire(blocking=False):
+        if self._scratch.ended and acquire_if_free(self._lock):
             try:
                 self._scratch.park()
             finally:

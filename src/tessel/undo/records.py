@@ -145,9 +145,10 @@ class Log:
             os.fdatasync(file)
 
     def _read(self, at: int, size: int) -> bytes:
-        with suppress(FileNotFoundError), open(self.file, "rb") as file:
-            file.seek(at)
-            return file.read(size)
+        if size:
+            with suppress(FileNotFoundError), open(self.file, "rb") as file:
+                file.seek(at)
+                return file.read(size)
         return b""
 
     def _write(self, at: int, data: bytes) -> None:
