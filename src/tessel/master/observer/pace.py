@@ -76,7 +76,7 @@ class Pace:
         now, dispatcher = self._master.now, self._master.dispatcher
         self.underway_seconds, cores = 0.0, dispatcher.placement.cores
         for unit in dispatcher.units.values():  # The oldest first. Those past `cores` are queued.
-            if not unit.sent_at:
+            if unit.chains or not unit.sent_at:
                 continue
             if (cores := cores - unit.cores) < 0 or now - unit.sent_at < _LONG_SECONDS:
                 break
