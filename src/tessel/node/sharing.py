@@ -2,7 +2,7 @@
 
 Each extent costs the master a row, the ledger an entry and its reader a request, which for a result
 of a few kilobytes is far more than the bytes do. But an extent lives for as long as any version in
-it. So only those that are likely to die together share one. See `journal/tours.md`.
+it. So only those that are likely to die together share one. See `journal/no-tail.md`.
 """
 
 from collections import Counter, defaultdict

@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import cache
 from heapq import heappop, heappush
+from operator import itemgetter
 from os import lstat  # By name, because the one in `os` gets wrapped.
 from stat import S_ISDIR, S_ISREG
 from typing import NamedTuple
@@ -39,7 +40,9 @@ _TICK_NS = 10**7
 _OPEN_AT_ONCE = 16  # How many files the script's threads may be about to open.
 _ROOM_NS = 100 * _STEP_NS  # For the calls between two writes, where a clock shows nothing of it.
 _DOUBT_NS = 5 * _TICK_NS  # Of another machine's clock.
-_OFFERS_KEPT = 4096  # Beyond that, settled ones go into the timeline, where they take less room.
+# Offers are kept in blocks of versions. Further settled ones go into the timeline, for room.
+_BLOCK, _BLOCKS_KEPT = 512, 32
+_count_of = itemgetter(1)
 _divided: dict[range, int] = {}  # Into how many times, where another count would give other ones.
 
 
@@ -50,31 +53,42 @@ class _Timeline:
         self.tickets, self.times = array("q", [0]), array("q", [0])
         self._steps = array("q", [_STEP_NS])
         self._adding = threading.RLock()  # Any of the script's threads may write a file.
-        self._offers: WrittenTimes = {}
-        self._offered: list[int] = []  # A heap of their versions.
+        self._offers: dict[int, WrittenTimes] = {}  # By block of versions,
+        self._blocks: list[int] = []  # which are in this heap.
 
     def offer(self, times: WrittenTimes, settled: int) -> None:
         """Take the times at which tasks wrote. A later attempt's replace an earlier one's."""
         with self._adding:
-            for version in times:
-                if version not in self._offers:
-                    heappush(self._offered, version)
-            self._offers |= times
-            self._accept(settled - 1, 1, _OFFERS_KEPT)
+            offers, blocks = self._offers, self._blocks
+            for version, offer in times.items():
+                if (block := version // _BLOCK) not in offers:
+                    offers[block] = {}
+                    heappush(blocks, block)
+                offers[block][version] = offer
+            while len(blocks) > _BLOCKS_KEPT and (end := (blocks[0] + 1) * _BLOCK) <= settled:
+                self.accept(end - 1, 1)
 
     def accept(self, ticket: int, ranks: int) -> None:
         """Give out the offered times up to this version's, as far as the order allows."""
         with self._adding:
-            self._accept(ticket, ranks, 0)
+            while self._blocks and self._blocks[0] * _BLOCK <= ticket:
+                offers = self._offers[self._blocks[0]]
+                due = sorted(offers)
+                del due[bisect_right(due, ticket) :]
+                self._accept(due, list(map(offers.pop, due)), ranks)
+                if offers:
+                    return
+                del self._offers[heappop(self._blocks)]
 
-    def _accept(self, ticket: int, ranks: int, most_left: int) -> None:
-        """It runs for each file that a task writes, so it and what it calls do without `max`."""
-        offered, offers, tickets = self._offered, self._offers, self.tickets
-        while len(offered) > most_left and offered[0] <= ticket:
-            when, count = offers.pop(version := heappop(offered))
+    def _accept(self, versions: list[int], offers: list[tuple[int, int]], ranks: int) -> None:
+        """The loop runs for each file that a task writes, so what it calls does without `max`."""
+        if offers and max(offers)[0] <= self.times[-1] and max(map(_count_of, offers)) <= 1:
+            self._extend(versions[-1], ranks, 0)  # An earlier task has written after all of them.
+            return
+        for version, (when, count) in zip(versions, offers, strict=True):
             if not count:
                 self._extend(version, ranks, when)
-            elif version > tickets[-1]:
+            elif version > self.tickets[-1]:
                 self._extend(version - 1, ranks, when - count * _STEP_NS)
                 self._add(version, when, count * _STEP_NS)
 

@@ -1,0 +1,76 @@
+"""The reports that need no fetch: the small ones of tasks that have run well in this run.
+
+An ensemble has one for each step, mostly with the same bytes, and most of them settle at once when
+the first member ends. So they are taken in bulk, and those that repeat go as one; see `Repeats`.
+"""
+
+import heapq
+from itertools import groupby, repeat
+
+from tessel.core.columns import gather, spans
+from tessel.core.graph import Graph
+from tessel.core.tables import DONE
+from tessel.protocol.script import Repeats, Report
+from tessel.protocol.tags import tag_of
+from tessel.protocol.work import SMALL_BYTES
+
+_MOST_KNOWN, _FEWEST_REPEATS = 1024, 4
+
+
+class PlainReports:
+    def __init__(self, graph: Graph) -> None:
+        self._graph = graph
+        self._known: dict[int, bytes] = {}  # By checksum. Their extents may have left the cache.
+
+    def take(self, settled: int, most: int) -> tuple[list[int], list[bytes]]:
+        """Take the next tasks to report, as far as they are plain. Return them and their bytes."""
+        graph, known = self._graph, self._known
+        tasks, versions, heap = graph.tasks, graph.versions, graph.reporting
+        state, tickets, record = tasks.state, tasks.ticket, tasks.record
+        checksums, rows, texts = versions.checksum, [], []
+        for _ in range(most):
+            if not heap or (task := heap[0]) >= settled or state[task] != DONE or record[task]:
+                break
+            if (text := known.get(checksums[ticket := tickets[task]])) is None:
+                start, size = versions.start[ticket], versions.size[ticket]
+                data = graph.extents.cache.get(versions.extent[ticket])
+                if data is None or not 0 < size <= SMALL_BYTES:
+                    break
+                if len(known) >= _MOST_KNOWN:
+                    known.clear()
+                text = known[checksums[ticket]] = data[start : start + size]
+            rows.append(heapq.heappop(heap))
+            texts.append(text)
+        return rows, texts
+
+    def describe(self, rows: list[int], texts: list[bytes]) -> list[Report]:
+        if len(set(texts)) * _FEWEST_REPEATS > len(texts):
+            return self._each(rows, texts)
+        graph, tasks, reports = self._graph, self._graph.tasks, list[Report]()
+        is_ahead = map(bool, gather(tasks.attempt, rows))
+        keys = zip(texts, gather(tasks.kind, rows), gather(tasks.site, rows), is_ahead, strict=True)
+        described = end = 0
+        for (text, *_), alike in groupby(keys):
+            start, end = end, end + len(list(alike))
+            if end - start >= _FEWEST_REPEATS and tag_of(len(text)):
+                # The first goes alone, for the full check. The second stands for the rest.
+                reports += self._each(rows[described : start + 2], texts[described : start + 2])
+                own, described = rows[start + 1 : end], end
+                inputs = spans(graph.edges.version, tasks.edges, own)
+                reports[-1].repeats = Repeats(
+                    gather(tasks.ticket, own), gather(tasks.floor, own), inputs
+                )
+        return reports + self._each(rows[described:], texts[described:])
+
+    def _each(self, rows: list[int], texts: list[bytes]) -> list[Report]:
+        if not rows:
+            return []
+        graph, tasks = self._graph, self._graph.tasks
+        tagged = {size: size if tag_of(size) else 0 for size in set(map(len, texts))}
+        uses = list(map(tagged.__getitem__, map(len, texts)))
+        read = spans(graph.edges.version, tasks.edges, rows)
+        kinds = map(graph.scripts_kinds.__getitem__, gather(tasks.kind, rows))
+        first = gather(tasks.ticket, rows), kinds, gather(tasks.site, rows), repeat(False), texts
+        inputs = [tuple(own) if used else () for own, used in zip(read, uses, strict=True)]
+        last = uses, gather(tasks.floor, rows), inputs, map(bool, gather(tasks.attempt, rows))
+        return list(map(Report, *first, repeat(""), *last))

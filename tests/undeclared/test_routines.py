@@ -1,0 +1,78 @@
+"""Steps that write over each other's files retire in runs, and are held to what they found."""
+
+import os
+
+import pytest
+
+from tests.support.scripts import ORACLE, assert_same, write_files
+
+COUNTING_MASTER = """
+    import sys
+    from pathlib import Path
+
+    if "tessel.master" in sys.orig_argv:
+        from tessel.core.reports import PlainReports
+
+        def describe(self, rows, texts, original=PlainReports.describe):
+            reports = original(self, rows, texts)
+            with open(Path(__file__).with_name("runs"), "a") as runs:
+                runs.writelines(f"{len(each.tickets)}\\n" for each in reports if each.repeats)
+            return reports
+
+        PlainReports.describe = describe
+"""
+
+# The first call waits for all the steps, so that their reports come together.
+SCRIPT = """
+    import os, sys, time
+    from pathlib import Path
+    from tessel import ReadFile, ReadWriteFile, WriteFile, sync, task, untracked
+
+    board, case, STEPS = untracked(sys.argv[1]), sys.argv[2], 60
+
+    @task
+    def hold_up():
+        while board != os.devnull and len(set(Path(board).read_text().split())) < STEPS:
+            time.sleep(0.05)
+
+    @task
+    def step(number, history: WriteFile, restart: WriteFile):
+        with open(board, "a") as calls:
+            print(number, file=calls)
+        Path(history).write_text(f"{number:4}")
+        Path(restart).write_text(f"{number:8}")
+        if number == 30 and case == "raises":
+            raise ValueError(number)
+
+    @task
+    def protect(path: ReadWriteFile):
+        os.chmod(path, 0o640)
+
+    @task
+    def look(history: ReadFile, restart: ReadFile):
+        return [(Path(each).read_text(), oct(os.stat(each).st_mode)) for each in (history, restart)]
+
+    hold_up()
+    found = []
+    for number in range(STEPS):
+        paths = f"history-{number // 20 * (case == 'own paths')}", "restart"
+        step(number, *paths)
+        found.append(look(*paths))
+        if number == 30 and case.startswith("protects"):
+            protect(paths[case.endswith("restart")])
+    print(sync(found))
+"""
+
+
+@pytest.mark.parametrize(
+    "case", ["plain", "own paths", "protects a history", "protects the restart", "raises"]
+)
+def test_steps_that_retire_in_a_run_leave_what_they_would_line_by_line(cluster, tmp_path, case):
+    write_files(tmp_path, {"site/sitecustomize.py": COUNTING_MASTER, "board": ""})
+    for name in "plain", "real":
+        write_files(tmp_path / name, {"script.py": SCRIPT})
+    path = os.pathsep.join(filter(None, [str(tmp_path / "site"), os.environ.get("PYTHONPATH")]))
+    arguments = [tmp_path / "board", case]
+    actual = cluster.runner.run(tmp_path / "real", args=arguments, env={"PYTHONPATH": path})
+    assert_same(ORACLE.run(tmp_path / "plain", args=[os.devnull, case]), actual)
+    assert (tmp_path / "site/runs").read_text()
