@@ -20,7 +20,7 @@ Four things fed each other.
 | A batch's entries are appended straight after each other, with no turn between. | `master/__main__.py` |
 | The nodes' news waits in an inbox, of which a turn takes 40 ms. The script's socket gets 40 ms too, and is then paused. | `core/inbox.py` |
 | A round of dispatch ends after 4,096 tasks. | `core/dispatch.py` |
-| While news has waited over 0.5 s, nothing is dispatched and the script is not read. Nor is anything dispatched while 24,000 tasks queue for a batch. | `Master.is_behind` |
+| While news has waited over 0.5 s, nothing is dispatched and the script is not read. Nor is anything dispatched while 120,000 tasks queue for a batch, which takes heads that are slow or down. | `Master.is_behind` |
 | The records name who has left. An append names its holders, and is refused only if one of those has. Only the named nodes are pinged. | `records/departures.py`, `jobs.py` |
 
 A full master pauses for 1 ms between turns. The heads' answer passes through four callbacks, each in a later turn of the event loop, and without the pause each would wait for a full slice.
