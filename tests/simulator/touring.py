@@ -8,7 +8,6 @@ from unittest import mock
 from tessel.core import tours
 from tessel.node import legs
 from tessel.node import tours as node_tours
-from tessel.protocol.tours import Hurry, Leg, Relieve
 from tests.simulator.program import Call, Program
 from tests.simulator.world import World, scaled_down
 
@@ -20,11 +19,11 @@ def touring(**more):
     """Yield a count of what happens to tours."""
     tally, on_leg, on_order = Counter(), tours.Tours.on_leg, node_tours.Tours.on_order
 
-    def count_leg(self, host, leg: Leg, now):
+    def count_leg(self, host, leg, now):
         tally.update(legs=1, toured=len(leg.tickets), given_back=len(leg.given_back))
         on_leg(self, host, leg, now)
 
-    def count_order(self, order: Relieve | Hurry):
+    def count_order(self, order):
         tally[type(order).__name__] += 1
         on_order(self, order)
 
@@ -50,10 +49,10 @@ def eagerly():
         yield tally
 
 
-def ensemble(random, slots):
+def ensemble(random, slots, seconds):
     """Return members that step a state and reduce a history, in either order of the two loops."""
     members, years = random.choice([2, slots, 3 * slots]), random.choice([4, 12])
-    members, seconds = min(members, 150 // years), random.choice([0.005, 0.1, 0.5])
+    members, seconds = min(members, 150 // years), seconds or random.choice([0.005, 0.1, 0.5])
     sizes, raise_rate = random.choices(_SIZES, k=2), random.choice([0, 0, 0.01])
     steps, states, results, ticket = [], {}, [], 1
 
@@ -79,10 +78,10 @@ def ensemble(random, slots):
     return Program(steps, random.choice([20_000, 10**9]), varies=random.random() < 0.5)
 
 
-def simulate_ensemble(seed, faults=(), crowded=False):
+def simulate_ensemble(seed, faults=(), crowded=False, seconds=0):
     with scaled_down(crowded=crowded), tempfile.TemporaryDirectory() as folder:
         world = World(seed, folder, faults=faults)
-        world.program = ensemble(world.random, len(world.nodes) * world.cores)
+        world.program = ensemble(world.random, len(world.nodes) * world.cores, seconds)
         if crowded:
             world.crowd()
         world.outcome = world.play()
