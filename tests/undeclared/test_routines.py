@@ -46,7 +46,7 @@ SCRIPT = """
 
     @task
     def protect(path: ReadWriteFile):
-        os.chmod(path, 0o640)
+        os.system("chm" + f"od 640 {path}")  # The script cannot foresee this.
 
     @task
     def look(history: ReadFile, restart: ReadFile):
