@@ -1,6 +1,6 @@
 """Where the seconds of a one-task script go, on a cluster that is up and on an embedded one.
 
-    python -m bench.calls.startup [MODULE...]
+python -m bench.calls.startup [MODULE...]
 """
 
 import itertools

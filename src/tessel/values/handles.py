@@ -60,6 +60,8 @@ def reduce_locks(combined: Any) -> tuple[Any, ...]:
 
 
 RULES = {
+    # Its pickle is whole. A test of that would copy it for each call, as no two have one address.
+    "pyarrow.lib.Buffer": lambda buffer: buffer.__reduce_ex__(4),
     **wrapped.RULES,
     "xarray.backends.file_manager.CachingFileManager": reduce_manager,
     "xarray.backends.locks.CombinedLock": reduce_locks,

@@ -10,6 +10,7 @@ import functools
 import itertools
 import operator
 import re
+import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -25,6 +26,7 @@ from tessel.values.nodes import ATOMS, Node
 
 MIN_ITEMS = 64
 _MIN_BYTES = 4096  # So a call with a table is never inline.
+_MIN_BUFFER_BYTES = 2**16
 _MAX_TABLES, _MAX_BYTES, _MAX_SIGHTED = 64, 2**26, 4096
 _FIRST_ITEMS = {*ATOMS, tuple, np.float64, np.int64, datetime.date, datetime.datetime}
 _PLAIN_DATES = [(nodes.IMPORTED, "datetime", name) for name in ("date", "datetime", "timedelta")]
@@ -121,6 +123,8 @@ def stands_alone(data: bytes, number: int) -> bool:
 def _choose_handler(cls: type) -> Callable[[Any, Any, int], Node]:
     if cls in _CONTAINERS:
         return TableEncoder._container
+    if cls.__module__ == "pyarrow.lib" and cls.__name__ in _ARROW_HANDLERS:
+        return _ARROW_HANDLERS[cls.__name__]
     handler = Encoder._handlers[cls]
     is_sealing = handler is Encoder._library_instance and library_of(cls) in SEALING_LIBRARIES
     return TableEncoder._sealing if is_sealing else handler
@@ -133,6 +137,7 @@ class TableEncoder(Encoder):
     tables: tuple[Table, ...] = ()
     is_eager = False  #: Whether it makes a table at first sight, so that equal values look equal.
     ignores_caches = False
+    _is_in_text = False
     seals = 0  #: How many frames and datasets it is inside. The dates in those have no identity.
     #: For each outermost frame or dataset: its number, its node and the positions of its arrays.
     outermost: tuple[tuple[int, Node, range], ...] = ()
@@ -157,6 +162,20 @@ class TableEncoder(Encoder):
         if not self.seals and self.numbers.get(key) == number:
             self.outermost += ((number, node, range(arrays, len(self.arrays))),)
         return node
+
+    def _text_column(self, value: Any, key: int) -> Node:
+        self._is_in_text = len(self.parts) != 1  # The first part of a call is what it writes.
+        try:
+            return self._library_instance(value, key)
+        finally:
+            self._is_in_text = False
+
+    def _arrow_buffer(self, value: Any, key: int) -> Node:
+        """As an array, a large one is hashed where it lies, and a worker maps it."""
+        if not self._is_in_text or value.size < _MIN_BUFFER_BYTES:
+            return self._library_instance(value, key)
+        maker = sys.modules["pyarrow"].py_buffer
+        return self._object(value, key, (maker, (np.frombuffer(value, np.uint8),)))
 
     def _container(self, value: Any, key: int) -> Node:
         tag, plainly = _CONTAINERS[cls := type(value)]
@@ -206,6 +225,12 @@ class TableEncoder(Encoder):
         )
 
 
+#: pandas keeps its text columns in these.
+_ARROW_HANDLERS = {
+    "StringArray": TableEncoder._text_column,
+    "LargeStringArray": TableEncoder._text_column,
+    "Buffer": TableEncoder._arrow_buffer,
+}
 _CONTAINERS: dict[type, tuple[int, Callable[[Encoder, Any, int], Node]]] = {
     tuple: (nodes.TUPLE, Encoder._tuple),
     list: (nodes.LIST, Encoder._list),
