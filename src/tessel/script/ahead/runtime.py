@@ -81,7 +81,7 @@ class Runtime:
         for table in session._link.staged, staging._asked, staging.written:
             table.clear()
         files._disk.put = partial(_put_plainly, files._disk)  # type: ignore[method-assign]
-        files._disk._set_aside = lambda path: False  # type: ignore[method-assign]
+        files._disk.guard = lambda *_, **__: False  # type: ignore[method-assign]
         self._sizes = {path: _size_at(old) for path, old in files._disk._aside.items()}
         files._disk._aside.clear()
         files._describer._old_size = self._old_size  # type: ignore[method-assign]
