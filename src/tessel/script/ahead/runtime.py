@@ -15,14 +15,16 @@ from tessel.paths.names import Name
 from tessel.paths.operands import OCCUPIED
 from tessel.paths.placing import Layer, build
 from tessel.paths.undeclared.checks import Checker, Stale
+from tessel.paths.undeclared.looks import Looks
 from tessel.script.ahead.ending import end_scout
 from tessel.system.conditions import Condition
 from tessel.trees import tree
-from tessel.trees.sights import status_of
 from tessel.undo import is_placeholder
 
 if TYPE_CHECKING:
     from tessel.script.session import Session
+
+_HUGE = b" %d" % 10**15
 
 
 class _Unchecked(Checker):
@@ -52,21 +54,17 @@ def _put_plainly(disk: Disk, path: str, layers: list[Layer], guarded: bool) -> N
         os.rename(draft, path)
 
 
-def _size_at(path: str) -> bytes:
-    status = status_of(path)
-    return b" %d" % status.st_size if status else b" "
-
-
 class Runtime:
     def __init__(self, session: "Session") -> None:
         self._session, self._files = session, session._files
         self._is_retiring, self._limits = False, dict[int, int]()
-        self._sizes: dict[str, bytes] = {}  # As last described, of files that calls overwrite.
+        self.is_pretending = False  #: Whether the last wait has ended with no true results.
         self._forgotten: set[str] = set()  # The outputs of the last turn that was left.
 
-    def before_fork(self) -> None:
-        """In the script."""
+    def prepare_fork(self) -> bool:
+        """In the script, which holds its locks. Return False if the retirer may hold others."""
         self._limits = {kind: resource.getrlimit(kind)[0] for kind in limits._inherited}
+        return not self._files.retirer._is_busy or bool(self._files.retirer.behind)
 
     def leave_script(self) -> None:
         """This is a new fork of the script. None of its other threads is here."""
@@ -82,10 +80,10 @@ class Runtime:
             table.clear()
         files._disk.put = partial(_put_plainly, files._disk)  # type: ignore[method-assign]
         files._disk.guard = lambda *_, **__: False  # type: ignore[method-assign]
-        self._sizes = {path: _size_at(old) for path, old in files._disk._aside.items()}
         files._disk._aside.clear()
         files._describer._old_size = self._old_size  # type: ignore[method-assign]
         files._describer._mode_on_disk = self._mode_on_disk  # type: ignore[method-assign]
+        files._watcher._looks._came = self._came  # type: ignore[method-assign,assignment]
         retirer = files.retirer
         retirer._queue.clear()
         retirer._failures.clear()
@@ -136,10 +134,13 @@ class Runtime:
         return Describer._mode_on_disk(self._files._describer, mode, name)
 
     def _old_size(self, path: str) -> bytes:
-        if path in self._sizes and (is_placeholder(path) or not probes.exists(path)):
-            return self._sizes[path]
-        self._sizes[path] = size = Describer._old_size(self._files._describer, path)
-        return size
+        """A call may adopt an attempt that was told of a larger old file than its own."""
+        size = b" " if path in self._files._table.entries else _HUGE
+        return b" 0" if Describer._old_size(self._files._describer, path) == b" 0" else size
+
+    def _came(self, *look: Any) -> bool:
+        """A line stops waiting once a wait has brought nothing, as a skipped one never does."""
+        return self.is_pretending or Looks._came(self._files._watcher._looks, *look)
 
     def updated_paths(self) -> list[str]:
         """Return those that the call which was described last both reads and writes."""

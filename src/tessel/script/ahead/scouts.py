@@ -132,6 +132,7 @@ class Spine(_Scout):
         if dry := self._dry_turn():
             self._pass(dry, wait)
             return None
+        self._forker.runtime.is_pretending = False
         if not is_new:
             self._look_for_chain()
             if self._awaits_own:  # Even if it has ended, a finisher does the rest sooner.
@@ -268,7 +269,7 @@ class Spine(_Scout):
         """Get past a wait with no true values, by an earlier turn's or by leaving this one."""
         link, habit, catcher = self._link, dry.loop.habit, catcher_of(dry, wait.frame)
         link.leave_calls()
-        self._dry += 1
+        self._dry, self._forker.runtime.is_pretending = self._dry + 1, True
         # A library gets a function's result, and may not know what to do with a made-up one.
         carries = habit.rung is Rung.CARRY or habit.is_hidden or not catcher
         sample = self._known.sample_for(wait) if carries and self._dry < _MOST_DRY else None
