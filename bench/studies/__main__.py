@@ -52,10 +52,11 @@ def main() -> int:
     sizes = {name: _size_of(name, given.scale) for name in names}
     ratios, failures = defaultdict(list), 0
     with tempfile.TemporaryDirectory(prefix="tessel-studies-") as folder:
-        _prepare(inputs := Path(folder, "inputs"), sizes, given.seed)
-        for name, size in sizes.items():
+        if not (inputs := given.inputs or Path(folder, "inputs")).exists():
+            _prepare(inputs, sizes, given.seed)
+        for name, size in sizes.items() if given.repeats else ():
             try:
-                seconds = _time_in_turn(name, size, inputs, given)
+                seconds, digest = _time_in_turn(name, size, inputs, given)
             except BenchmarkFailed as error:
                 print(f"{name} {size}: FAILED: {error}", flush=True)
                 failures += 1
@@ -65,7 +66,7 @@ def main() -> int:
                 ratios[way].append(statistics.median(times) / first)
                 each = " ".join(f"{one:.1f}" for one in times)
                 cells.append(f"{way} {each} ({ratios[way][-1]:.2f})")
-            print(f"{name} {size}: {'; '.join(cells)}", flush=True)
+            print(f"{name} {size}, {digest}: {'; '.join(cells)}", flush=True)
     means = (f"{way} {statistics.geometric_mean(each):.2f}" for way, each in ratios.items())
     print(f"geometric means on {CORES} cores: {'; '.join(means)}")
     return bool(failures)
@@ -94,7 +95,8 @@ def _prepare(inputs: Path, sizes: dict[str, int], seed: int) -> None:
 
 def _time_in_turn(
     name: str, size: int, inputs: Path, given: argparse.Namespace
-) -> dict[str, list[float]]:
+) -> tuple[dict[str, list[float]], str]:
+    """Return the seconds of each way's runs, and the digest that they all print."""
     seconds, digests = defaultdict(list), {}
     for repeat in range(given.repeats):
         for way in (way for way in given.ways if way != "oracle" or not repeat):
@@ -112,7 +114,7 @@ def _time_in_turn(
                 raise BenchmarkFailed(f"the digests differ: {digests}")
             if given.stderr:
                 print(done.stderr, end="", flush=True)
-    return seconds
+    return seconds, next(iter(digests))
 
 
 def _set_up(
@@ -164,6 +166,11 @@ def _parser() -> argparse.ArgumentParser:
     parser.add_argument("--old", type=Path, help="another `tessel` command, for the way `old`")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--scale", type=float, default=1.0, help="of the studies' sizes")
+    parser.add_argument(
+        "--inputs",
+        type=Path,
+        help="keep the models and the archive here, for the same sizes and seed",
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--stderr", action="store_true", help="show each run's standard error")
     return parser

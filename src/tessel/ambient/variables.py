@@ -102,13 +102,14 @@ def _as_import(load: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:
     @functools.wraps(load)
     def load_and_tell(loader: Any, given: Any) -> Any:
         on_load()
-        before, count = both(), touches.log.count
+        before, count = _encoded(), touches.log.count
         try:
             return load(loader, given)
         finally:
             imported.note_reads(loader.name, touches.take_reads_since(count))
-            after = both()
-            imported.tell(loader.name, *(_only_compiled(e, before, after) for e in (before, after)))
+            if (after := _encoded()) != before:  # SciPy alone loads over a hundred.
+                old, new = _decoded(*before), _decoded(*after)
+                imported.tell(loader.name, *(_only_compiled(e, old, new) for e in (old, new)))
 
     return load_and_tell
 
@@ -145,9 +146,17 @@ def differences(old: dict[str, Any], new: dict[str, Any]) -> dict[str, str | Non
 
 def both() -> Settings:
     """Return both environments, by key."""
-    parts = (os.fsdecode(entry).partition("=") for entry in touches.entries())
+    return _decoded(*_encoded())
+
+
+def _encoded() -> tuple[list[bytes], dict[bytes, bytes]]:
+    return touches.entries(), _data.copy()
+
+
+def _decoded(compiled: list[bytes], pythons: dict[bytes, bytes]) -> Settings:
+    parts = (os.fsdecode(entry).partition("=") for entry in compiled)
     found: Settings = {COMPILED + name: value for name, _, value in parts}
-    return found | {PYTHONS + os.fsdecode(n): os.fsdecode(value) for n, value in [*_data.items()]}
+    return found | {PYTHONS + os.fsdecode(n): os.fsdecode(value) for n, value in pythons.items()}
 
 
 def put(settings: Settings) -> None:

@@ -9,6 +9,7 @@
 #include <Python.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 typedef struct {
     char *start;
@@ -67,10 +68,15 @@ static int is_within(PyObject *spans, void *address) {
     return low % 2;
 }
 
+/* Past the hook for `mprotect`, which may read the whole list of mappings: 1 ms for each fault. */
+static void protect(char *start, size_t size, int protection) {
+    syscall(SYS_mprotect, start, size, protection);
+}
+
 static void set_hidden(int hides) {
     char **edges = hides != is_hidden ? (char **)PyBytes_AS_STRING(pages) : NULL;
     for (size_t at = 0; edges && at < PyBytes_GET_SIZE(pages) / sizeof *edges; at += 2) {
-        mprotect(edges[at], edges[at + 1] - edges[at], hides ? PROT_NONE : PROT_READ | PROT_WRITE);
+        protect(edges[at], edges[at + 1] - edges[at], hides ? PROT_NONE : PROT_READ | PROT_WRITE);
     }
     is_hidden = hides;
 }
@@ -82,7 +88,7 @@ static int hide_again(void *unused) {
 
 static void set_armed(Wire *wire, int is_armed) {
     wire->is_armed = is_armed;
-    mprotect(wire->start, wire->size, is_armed ? PROT_READ : PROT_READ | PROT_EXEC);
+    protect(wire->start, wire->size, is_armed ? PROT_READ : PROT_READ | PROT_EXEC);
 }
 
 static int arm_again(void *wire) {
