@@ -23,12 +23,12 @@ def run(words, **variables):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=5, help="that scouts get for their work")
-    parser.add_argument("--slots", type=int, default=2, help="of each of two nodes")
+
     options = parser.parse_args()
     for shape, turns in TURNS.items():
         expected = run([sys.executable, SCRIPT, shape, turns, 0], PYTHONPATH=str(ORACLE))
         with tempfile.NamedTemporaryFile() as report:
-            words = [TESSEL, "run", "--nodes", 2, "--slots", options.slots, "--report", report.name]
+            words = [TESSEL, "run", "--report", report.name]
             got = run([*words, SCRIPT, shape, turns, options.seconds], TESSEL_AHEAD="1")
             counts = json.loads(Path(report.name).read_text())
         assert got.stdout == expected.stdout, f"{shape} has printed something else"
