@@ -4,8 +4,12 @@ import json
 
 import pytest
 
+from tessel.intercept.preload import loaded
 from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
 
+pytestmark = pytest.mark.skipif(
+    loaded().tessel_jail_landlock_version() < 3, reason="the kernel has no Landlock"
+)
 TURNS = 40
 AHEAD = {"TESSEL_AHEAD": "1", "TESSEL_AHEAD_FORCED": "patient"}
 # The script waits only so long for a forced scout, so a thread's call first waits for the workers.

@@ -53,6 +53,7 @@ def test_an_attempt_with_other_inputs_is_caught(monkeypatch):
 
 def test_a_record_that_is_not_renamed_is_caught(monkeypatch):
     monkeypatch.setattr(adopter.Adopter, "_is_named", lambda *_: True)
+    monkeypatch.setattr(attempts.Attempts, "rename", lambda *_: False)
     draw_complaint("two results of one call", ["kill_master"])
 
 

@@ -72,6 +72,7 @@ def test_members_that_wait_at_every_step_fill_the_slots(tmp_path, are_equal):
     assert len(world.checker.executions) == members * years
     assert counted["adopted"] > 0.95 * members * years
     assert bool(counted["renamed"]) == are_equal
+    assert counted["promised"] > 0.5 * members * years
 
 
 def test_members_start_in_program_order(tmp_path):

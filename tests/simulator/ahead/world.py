@@ -105,7 +105,7 @@ class ScoutedRun(Run):
         super()._advance()
         if self.finished and not was_finished:
             self._position = None
-            self._send(ahead.Dismiss())
+            self.master.ahead.finish()
 
     def _on_script(self, message):
         graph = self.master.graph
