@@ -36,7 +36,14 @@ These are single runs of the prototype, on `c57ca8d3` and three cores.
 
 `a72bc777` and the new code ran in turn, on four cores of a machine that others used too. Some runs had tests beside them, at the lowest priority. No node was restarted.
 
-FIGURES
+| Options of `bench.crowd` | `a72bc777` | New |
+| --- | --- | --- |
+| None; the limit is 33 s | 0 of 10 jobs, all three nodes killed within 12 s, in three runs | 10 of 10 in 45, 47 and 47 s; nothing killed; peak 84 to 85% |
+| `--libraries top --jobs 5 --memory 1536 --members 240 --seconds 4`, one run | 100 s; 254 workers killed; peak 229% | 71 s; nothing killed; peak 67% |
+| `--jobs 1 --slots 16 --members 48 --years 2 --grow 150 --peers 0` | 26, 25 and 26 s; 100 to 130 workers killed | 28, 26 and 28 s; nothing killed; peak 85 to 92% |
+| `--libraries inside --jobs 1 --nodes 2 --slots 8 --members 16 --years 2 --seconds 1 --memory 8000 --peers 0` | 17.6, 19.9 and 17.3 s; peak 13% | 8.9, 9.2 and 8.6 s; peak 5% |
+
+The new code had the first forms of tours and of the other work on speed too, so not all of a gain in time is the budget's.
 
 Stopping tasks early gains no time over the kernel's killing them, where the killer is as kind as this stand-in. It keeps the node, and blames no task.
 

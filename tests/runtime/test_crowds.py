@@ -22,10 +22,16 @@ OUTGROWING = """
 
     @tessel.task
     def member(number, notes):
+        def none_has_ended():
+            time.sleep(0.05)
+            return all(os.path.exists(f"/proc/{pid}") for pid in os.listdir(notes))
+
         open(f"{notes}/{os.getpid()}", "w").close()
+        while len(os.listdir(notes)) < 8 and none_has_ended():
+            pass  # All start while they are small,
         field = bytes([number]) * (150 * 2**20)
-        while all(os.path.exists(f"/proc/{pid}") for pid in os.listdir(notes)):
-            time.sleep(0.05)  # Each holds on to its memory until some worker has been ended.
+        while none_has_ended():
+            pass  # and hold on to their memory until some worker has been ended.
         return field[-1]
 
     notes = tessel.untracked(sys.argv[1])
