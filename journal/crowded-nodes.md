@@ -105,4 +105,7 @@ time stopped the job. A killed task joins no tour, since turns have no width.
 
 ## Not done
 
+On a node that memory limits, jobs take each other's idle workers at almost every unit. Six jobs on 64 slots and 1.25 GiB had about half of their workers too new to have been walked, and
+the true total was 10 to 30% over the budget's, in processes that were starting or ending. Its peak was 92 and 98%. A job with an idle worker could be let go first, within a core of its share.
+
 One template for all jobs with the same libraries. A run on separate machines. Libraries' own late imports, which each worker still makes.

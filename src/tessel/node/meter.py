@@ -55,6 +55,7 @@ class Meter:
             for worker in (worker for worker in footprint.workers if worker.pid):
                 family = self._families[worker] = earlier.get(worker) or _Family(worker.pid)
                 resident += _measure(worker, family, footprint)
+            self._learn_copied_size(footprint)
         is_tight = resident + budget.others.used > WARM * budget.size
         share = _TIGHT_CORE_SHARE if is_tight else _CORE_SHARE
         pause = (time.thread_time() - began) / share if budget.pools else _LONGEST_PAUSE_SECONDS
@@ -62,6 +63,13 @@ class Meter:
         if not self._walking or (self._walking.done() and now >= self._walk_at):
             self._start_walks(share, is_tight=is_tight)
         budget.review(own, memory.available_bytes())
+
+    def _learn_copied_size(self, footprint: Footprint) -> None:
+        families = filter(None, map(self._families.get, footprint.workers))
+        if shared := [each.shared[0] for each in families if each.shared and not each.shared[1]]:
+            footprint.copied_size = max(
+                1, footprint.template_size - sorted(shared)[len(shared) // 2]
+            )
 
     def _start_walks(self, share: float, *, is_tight: bool) -> None:
         families = self._families.values()
