@@ -126,11 +126,11 @@ def live_run(job: Job) -> LoggedRun | None:
     return run if run and survivors.is_alive(run) else None
 
 
-def discard(job: Job, notify: Notify) -> None:
+def discard(job: Job, notify: Notify, moved_from: str | None = None) -> None:
     """Give a job up. Its files stay as they are, and its originals and leftovers are saved."""
     with observer.paused(), refusing():
-        if finding.find(job):
-            with _opened(job, Choice(fresh=True, asks=False), None, notify):
+        if moved_from or finding.find(job):
+            with _opened(job, Choice(fresh=True, asks=False, moved_from=moved_from), None, notify):
                 pass
         flags.take_down(job)
 

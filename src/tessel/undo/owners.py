@@ -7,7 +7,7 @@ from pathlib import Path
 
 from tessel.intercept import observer
 from tessel.system.renames import new_places
-from tessel.undo import opening, stores
+from tessel.undo import flags, opening, stores
 from tessel.undo.choices import Notify, Refused
 from tessel.undo.jobs import Job, LoggedRun
 
@@ -19,7 +19,7 @@ def owner_of(job: Job) -> str:
     """Return the id of the job that last recorded anything with this log, if any has."""
     with suppress(OSError, Refused), observer.paused():
         if folder := opening.folder_of(job):
-            return Path(folder, LEDGER).read_text().partition(" ")[0]
+            return _owner_in(folder)
     return ""
 
 
@@ -34,6 +34,11 @@ def discard_log(job: Job, job_id: str, notify: Notify, *, may_be_running: bool) 
             with suppress(OSError):
                 _word_of(job_id).parent.mkdir(parents=True, exist_ok=True)
                 _word_of(job_id).touch()
+        if not os.path.isdir(job.directory):
+            return notify(
+                f"{job.directory} is gone, so the job's undo log stays. If that folder has moved,"
+                " the same command there puts back what its tasks had set aside"
+            )
     with opening.refusing():
         if owner_of(job) not in (job_id, ""):
             return
@@ -45,6 +50,24 @@ def discarded_owner(job: Job) -> str:
     """Return the id of this log's job, if that was discarded while its folder was not found."""
     with observer.paused():
         return owner if (owner := owner_of(job)) and _word_of(owner).exists() else ""
+
+
+def discard_left_behind(job: Job, notify: Notify) -> None:
+    """Give up the log of a job that was discarded after its folder had moved here, as a copy.
+
+    That log may hold inputs that were set aside, and no job is left that could be brought here.
+    """
+    with observer.paused(), opening.refusing():
+        if (flag := flags.read(job)) and not os.path.lexists(flag.directory):
+            owner = _owner_in(flag.folder)
+            if owner and _word_of(owner).exists() and not opening.folder_of(job):
+                opening.discard(job, notify, moved_from=flag.directory)
+
+
+def _owner_in(store: str) -> str:
+    with suppress(OSError):
+        return Path(store, LEDGER).read_text().partition(" ")[0]
+    return ""
 
 
 def _word_of(job_id: str) -> Path:
