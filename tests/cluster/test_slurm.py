@@ -98,6 +98,34 @@ def test_the_warning_signal_spares_the_members_and_tasks_get_the_jobs_name(slurm
     assert (tmp_path / "printed").read_text() == f"{[[m, *range(10)] for m in range(3)]}\nwrap\n"
 
 
+@pytest.mark.parametrize("is_up_already", [False, True])
+def test_a_machine_that_slurm_has_yet_to_miss_is_left_out(slurm, tmp_path, is_up_already):
+    (tmp_path / "study.py").write_text("import tessel\nprint(tessel.task(abs)(-7))")
+    (tmp_path / "job.sh").write_text(f"""#!/bin/sh -e
+        export TESSEL_CLUSTER={tmp_path}/cluster
+        trap "touch ended" EXIT
+        {f"{TESSEL} up --slurm" * is_up_already}
+        touch begun; until [ -e lost ]; do sleep 0.05; done
+        {f"{TESSEL} up --slurm" * (not is_up_already)}
+        {TESSEL} run study.py
+        {TESSEL} down
+        echo finished
+    """)
+    shape = "--nodes=3", "--ntasks-per-node=2", "--mem=1000", "--no-kill", "--output=printed"
+    job = run("sbatch", "--parsable", *shape, f"--chdir={tmp_path}", tmp_path / "job.sh")
+    try:
+        wait_until((tmp_path / "begun").exists, "the job")
+        [daemon] = [p for p in psutil.Process().children() if p.cmdline()[-1:] == ["c3"]]
+        daemon.kill()
+        (tmp_path / "lost").touch()
+        wait_until((tmp_path / "ended").exists, "the job's end")
+    finally:
+        run("scancel", job)
+    printed = (tmp_path / "printed").read_text()
+    assert "\n7\n" in printed and printed.endswith("finished\n"), printed
+    assert is_up_already or ("cannot reach c3" in printed and "3 nodes, 4 slots" in printed)
+
+
 def test_a_job_outlives_a_machine_and_is_requeued_onto_others(slurm, tmp_path):
     folder = tmp_path / "cluster"
     (tmp_path / "study.py").write_text(STUDY)

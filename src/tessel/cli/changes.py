@@ -1,6 +1,7 @@
 """Bringing a cluster up and down, and taking nodes out of it."""
 
 import asyncio
+import dataclasses
 import math
 import sys
 import time
@@ -19,6 +20,7 @@ from tessel.cli.survey import (
 from tessel.launch import processes
 from tessel.launch.launcher import Launcher, describe_failures
 from tessel.launch.plans import FEWEST_NODES, Wishes, launcher_of, plan
+from tessel.launch.slurm import SilentMachines
 from tessel.master.caretaker import repair
 from tessel.net.cluster import STARTED_WITH, Cluster, DamagedSettings
 from tessel.protocol.heads import DrainNode, Overview, Survey
@@ -41,15 +43,8 @@ def bring_up(cluster: Cluster, wishes: Wishes) -> tuple[ClusterState, str]:
     A large cluster always has a dead machine. If the rest can do without those that were out of
     reach, return what went wrong with them too.
     """
-    settings = plan(cluster, wishes)
-    if not cluster.exists() or cluster.settings() != settings:
-        cluster.save(settings)
-    cluster.credentials()  # A fault in them is named here, before it stops every member.
-    if settings.runs_etcd:
-        cluster.check_certificates()
-    write_durably(cluster.path / STARTED_WITH, (cluster.path / "cluster.json").read_bytes())
-    launcher = launcher_of(cluster)
-    failures = launcher.start()
+    launcher, failures = _launch(cluster, wishes)
+    settings = cluster.settings()
     planned = {name for name, one in settings.members.items() if one.machine not in failures}
     if failures and not _can_do_with(cluster, planned):
         raise ClusterError(describe_failures(failures))
@@ -71,6 +66,26 @@ def bring_up(cluster: Cluster, wishes: Wishes) -> tuple[ClusterState, str]:
         if is_stuck or checked - began > patience:
             raise ClusterError(f"the cluster is not ready; see `tessel logs`:{reasons}")
         time.sleep(_POLL_SECONDS)
+
+
+def _launch(cluster: Cluster, wishes: Wishes) -> tuple[Launcher, dict[str, str]]:
+    """Return the launcher, and what its `start` has."""
+    settings = plan(cluster, wishes)
+    if not cluster.exists() or cluster.settings() != settings:
+        cluster.save(settings)
+    cluster.credentials()  # A fault in them is named here, before it stops every member.
+    if settings.runs_etcd:
+        cluster.check_certificates()
+    write_durably(cluster.path / STARTED_WITH, (cluster.path / "cluster.json").read_bytes())
+    launcher = launcher_of(cluster)
+    try:
+        return launcher, launcher.start()
+    except SilentMachines as silent:
+        used, names = {one.machine for one in settings.members.values()}, sorted(silent.names)
+        if used.isdisjoint(names) or used <= silent.names:
+            raise ClusterError(f"srun cannot reach {some_of(names)}") from None
+        print(f"tessel: srun cannot reach {some_of(names)}, so others stand in", file=sys.stderr)
+        return _launch(cluster, dataclasses.replace(wishes, avoided=wishes.avoided | silent.names))
 
 
 def bring_down(cluster: Cluster) -> None:

@@ -40,6 +40,7 @@ class Wishes:
     hosts: list[Machine] | None = None
     slurm: bool = False
     restart: bool | None = None
+    avoided: frozenset[str] = frozenset()  #: Machines of the allocation that do not answer.
 
 
 def launcher_of(cluster: Cluster) -> Launcher:
@@ -56,6 +57,7 @@ def plan(cluster: Cluster, wishes: Wishes) -> Settings:
         kind = old.launcher
     SshLauncher(cluster).check_counts(wishes.hosts or [])
     job, machines = allocation() if kind == "slurm" else (None, _machines(old, wishes))
+    machines = [machine for machine in machines if machine.name not in wishes.avoided]
     if old is not None and kind == "slurm":
         SlurmLauncher(cluster).check_free()
     settings = old or _new_settings(cluster, kind, machines, wishes)

@@ -26,6 +26,16 @@ _NARROWING = (
 _SPARING = {"SLURM_OOM_KILL_STEP": "0"}
 #: These describe a heterogeneous job as a whole, or the machine that runs its script.
 _OF_WHOLE = re.compile(r"SLURM_(.*_)?(HET|PACK)_|SLURM_(GPUS|MEM)|.*_VISIBLE_DEVICES$")
+#: How srun names a machine that does not answer. It then gives up the whole step.
+_SILENT = re.compile(r"Task launch for \S+ failed on node (\S+):")
+
+
+class SilentMachines(ClusterError):
+    """Slurm can take minutes to notice that one is down, and lists it until then."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(message)
+        self.names = frozenset(_SILENT.findall(message))
 
 
 def allocation() -> tuple[str, list[Machine]]:
@@ -93,6 +103,10 @@ class SlurmLauncher(Launcher):
             if ended or time.monotonic() > deadline:
                 for step in steps:
                     step.terminate()
+                if _SILENT.search(said):
+                    for step in steps:  # Their members must be gone before the next try.
+                        step.wait()
+                    raise SilentMachines(said)
                 raise ClusterError(f"srun did not start the members: {said.strip()[-2000:]}")
             time.sleep(0.05)
 
@@ -100,7 +114,14 @@ class SlurmLauncher(Launcher):
         if (groups := self._by_group()) and "SLURM_JOB_ID" in os.environ:
             self.check_free()
         for group, names in groups.items():
-            _run(*self._step("stop", group, names), group=group)
+            while names:
+                try:
+                    _run(*self._step("stop", group, names), group=group)
+                    break
+                except ClusterError as error:
+                    if names.isdisjoint(silent := _SILENT.findall(str(error))):
+                        raise
+                    names = names.difference(silent)
         super().stop()
 
     def check_free(self) -> None:
