@@ -35,10 +35,11 @@ def discard_log(job: Job, job_id: str, notify: Notify, *, may_be_running: bool) 
                 _word_of(job_id).parent.mkdir(parents=True, exist_ok=True)
                 _word_of(job_id).touch()
         if not os.path.isdir(job.directory):
-            return notify(
+            notify(
                 f"{job.directory} is gone, so the job's undo log stays. If that folder has moved,"
                 " the same command there puts back what its tasks had set aside"
             )
+            return
     with opening.refusing():
         if owner_of(job) not in (job_id, ""):
             return
