@@ -82,10 +82,21 @@ def is_users(file: str) -> bool:
 def tree_of(file: str) -> ast.Module:
     """Return a file's syntax tree, which must not be changed. It is empty if there is no text."""
     try:
-        with warnings.catch_warnings(action="ignore"), without_collections():
+        with _unwarned(), without_collections():
             return ast.parse(text_of(file), file)
     except SyntaxError:  # The file has been edited since.
         return ast.Module([], [])
+
+
+@contextlib.contextmanager
+def _unwarned() -> Iterator[None]:
+    """After `catch_warnings`, Python would show the script's earlier warnings again."""
+    filters: Any = warnings.filters
+    filters.insert(0, own := ("ignore", None, Warning, None, 0))
+    try:
+        yield
+    finally:
+        filters[:] = [each for each in filters if each is not own]
 
 
 @contextlib.contextmanager
