@@ -31,7 +31,7 @@ SCRIPT = """
     board, case, STEPS = untracked(sys.argv[1]), sys.argv[2], 60
 
     @task
-    def hold_up():
+    def hold_up(is_stopped):
         while board != os.devnull and len(set(Path(board).read_text().split())) < STEPS:
             time.sleep(0.05)
 
@@ -52,7 +52,7 @@ SCRIPT = """
     def look(history: ReadFile, restart: ReadFile):
         return [(Path(each).read_text(), oct(os.stat(each).st_mode)) for each in (history, restart)]
 
-    hold_up()
+    hold_up(is_stopped := os.path.exists(untracked(board + '.stop')))
     found = []
     for number in range(STEPS):
         paths = f"history-{number // 20 * (case == 'own paths')}", "restart"
@@ -60,19 +60,41 @@ SCRIPT = """
         found.append(look(*paths))
         if number == 30 and case.startswith("protects"):
             protect(paths[case.endswith("restart")])
-    print(sync(found))
+    if os.path.exists(untracked(board + ".resumed")):  # The steps are skipped, and sign nothing.
+        Path(board).write_text(" ".join(map(str, range(STEPS))))
+    found = sync(found)
+    if is_stopped:
+        raise KeyboardInterrupt
+    print(found)
 """
+
+
+def prepare(folder, case):
+    """Return the options of a run."""
+    write_files(folder, {"site/sitecustomize.py": COUNTING_MASTER, "board": ""})
+    for name in "plain", "real":
+        write_files(folder / name, {"script.py": SCRIPT})
+    path = os.pathsep.join(filter(None, [str(folder / "site"), os.environ.get("PYTHONPATH")]))
+    return {"args": [folder / "board", case], "env": {"PYTHONPATH": path}}
 
 
 @pytest.mark.parametrize(
     "case", ["plain", "own paths", "protects a history", "protects the restart", "raises"]
 )
 def test_steps_that_retire_in_a_run_leave_what_they_would_line_by_line(cluster, tmp_path, case):
-    write_files(tmp_path, {"site/sitecustomize.py": COUNTING_MASTER, "board": ""})
-    for name in "plain", "real":
-        write_files(tmp_path / name, {"script.py": SCRIPT})
-    path = os.pathsep.join(filter(None, [str(tmp_path / "site"), os.environ.get("PYTHONPATH")]))
-    arguments = [tmp_path / "board", case]
-    actual = cluster.runner.run(tmp_path / "real", args=arguments, env={"PYTHONPATH": path})
+    actual = cluster.runner.run(tmp_path / "real", **prepare(tmp_path, case))
     assert_same(ORACLE.run(tmp_path / "plain", args=[os.devnull, case]), actual)
+    assert (tmp_path / "site/runs").read_text()
+
+
+@pytest.mark.parametrize("case", ["plain", "protects a history"])
+def test_skipped_steps_retire_in_runs_too(cluster, tmp_path, case):
+    options = prepare(tmp_path, case)
+    (tmp_path / "board.stop").touch()
+    assert "KeyboardInterrupt" in cluster.runner.run(tmp_path / "real", **options).stderr
+    (tmp_path / "board.stop").rename(tmp_path / "board.resumed")
+    write_files(tmp_path, {"site/runs": "", "board": ""})
+    actual = cluster.runner.run(tmp_path / "real", **options)
+    expected = ORACLE.run(tmp_path / "plain", args=[os.devnull, case])
+    assert (actual.status, actual.stdout) == (0, expected.stdout), str(actual)
     assert (tmp_path / "site/runs").read_text()

@@ -1,7 +1,8 @@
-"""The reports that need no fetch: the small ones of tasks that have run well in this run.
+"""The reports that need no fetch: the small ones of done tasks, whose bytes are at hand.
 
 An ensemble has one for each step, mostly with the same bytes, and most of them settle at once when
 the first member ends. So they are taken in bulk, and those that repeat go as one; see `Repeats`.
+A resumed run has none at hand at first, and fetches one of each sort.
 """
 
 import heapq
@@ -29,7 +30,9 @@ class PlainReports:
         state, tickets, record = tasks.state, tasks.ticket, tasks.record
         checksums, rows, texts = versions.checksum, [], []
         for _ in range(most):
-            if not heap or (task := heap[0]) >= settled or state[task] != DONE or record[task]:
+            if not heap or (task := heap[0]) >= settled or state[task] != DONE:
+                break
+            if record[task] and not versions.extent[tickets[task]]:  # It has to be made again.
                 break
             if (text := known.get(checksums[ticket := tickets[task]])) is None:
                 start, size = versions.start[ticket], versions.size[ticket]
@@ -48,7 +51,9 @@ class PlainReports:
             return self._each(rows, texts)
         graph, tasks, reports = self._graph, self._graph.tasks, list[Report]()
         is_ahead = map(bool, gather(tasks.attempt, rows))
-        keys = zip(texts, gather(tasks.kind, rows), gather(tasks.site, rows), is_ahead, strict=True)
+        is_skipped = map(bool, gather(tasks.record, rows))
+        places = gather(tasks.kind, rows), gather(tasks.site, rows)
+        keys = zip(texts, *places, is_ahead, is_skipped, strict=True)
         described = end = 0
         for (text, *_), alike in groupby(keys):
             start, end = end, end + len(list(alike))
@@ -57,10 +62,16 @@ class PlainReports:
                 reports += self._each(rows[described : start + 2], texts[described : start + 2])
                 own, described = rows[start + 1 : end], end
                 inputs = spans(graph.edges.version, tasks.edges, own)
-                reports[-1].repeats = Repeats(
-                    gather(tasks.ticket, own), gather(tasks.floor, own), inputs
-                )
+                reports[-1].repeats = Repeats(gather(tasks.ticket, own), self._floors(own), inputs)
         return reports + self._each(rows[described:], texts[described:])
+
+    def _floors(self, rows: list[int]) -> list[int]:
+        """See `Report.floor`."""
+        tasks = self._graph.tasks
+        floors, records = gather(tasks.floor, rows), gather(tasks.record, rows)
+        if not any(records):
+            return floors
+        return [-1 if record else floor for floor, record in zip(floors, records, strict=True)]
 
     def _each(self, rows: list[int], texts: list[bytes]) -> list[Report]:
         if not rows:
@@ -72,5 +83,5 @@ class PlainReports:
         kinds = map(graph.scripts_kinds.__getitem__, gather(tasks.kind, rows))
         first = gather(tasks.ticket, rows), kinds, gather(tasks.site, rows), repeat(False), texts
         inputs = [tuple(own) if used else () for own, used in zip(read, uses, strict=True)]
-        last = uses, gather(tasks.floor, rows), inputs, map(bool, gather(tasks.attempt, rows))
+        last = uses, self._floors(rows), inputs, map(bool, gather(tasks.attempt, rows))
         return list(map(Report, *first, repeat(""), *last))
