@@ -1,0 +1,45 @@
+# No tail after the last step
+
+**The problem.** On c57ca8d3 the main job's script got its numbers 38 s after the last step, of 169 s in all. At three million calls,
+they had not come after 427 s. And 400,000 results of 2 kB took 54 s to reach the script, and 30 s to reach one task.
+
+## Reports
+
+A step that writes over `history.bin` reports that it has assumed the old file's permissions. The script must check that in program order,
+and results wait for it. Since members take turns, the first ends only with the last, so nearly all reports come at the end. Each took 120 µs.
+
+| Change | For each step |
+| --- | --- |
+| Bytes that have passed once need one comparison (the prototype) | About 25 µs. The tail fell from 33 s to 3 on paper |
+| The same, but in program order, within the batch's check | On real machines, 8 µs in the retirer and up to 7 in receiving; 4.7 s of tail |
+| The master sends equal reports in a row as one, and the script compares whole columns (`core/reports.py`, `routines.py`) | With the next row, 1.8 to 2.8 s of tail on modelled nodes |
+| Files' times that are all older than an earlier task's enter the timeline as one stretch (`paths/dates.py`) | It was 13 µs, a third of the script's last seconds |
+| A run that has not failed does not scan its replaced versions as it ends | It was 2 µs |
+
+The prototype took routine reports out of the queue ahead of the earlier tasks' checks. It could so compare with the mode that a taken-back
+attempt had left. It also kept at most 1,024 routines for good, and learned each only after its batch, which is useless for a path for each member.
+Now nothing is remembered between batches: the first report of its kind gets the full check, and its repeats follow it.
+
+Not tried: having the first members end early, so that reports flow all along. Turns that start at half the time left cost one point of speed, and at 0.7, six.
+
+## Modest results
+
+A value over 1 kB had an extent of its own: a row, a ledger entry, and a request of 135 µs.
+
+| Option | Verdict |
+| --- | --- |
+| Raise the size of *small* versions, which share their unit's first extent | No. That extent passes through the master, and a 9-byte result that is kept would keep its 2 kB neighbours alive |
+| Ask for many extents of a pack in one request | Not built. It leaves the master's and the ledger's cost for each |
+| **Outputs of 1 to 16 kB share extents of up to 128 kB** (`node/sharing.py`) | Those of one size go together, since they are mostly one function's, and die together |
+
+The cost: an extent lives while any version in it does, so a script that keeps one such result in 64 may keep the room of all.
+
+Results of 2 kB, on three real nodes and four cores; three runs each, in turn, in seconds:
+
+| | 100,000 to the script | To one task | 400,000 to the script | To one task |
+| --- | --- | --- | --- | --- |
+| a72bc777 | 16.0 to 17.5 | 8.7 to 12.6 | | |
+| Now | 1.7 to 2.9 | 2.8 to 4.4 | 6.0 to 7.7 | 9.3 to 10.4 |
+
+The target for 400,000 was 5 s. For the script, the bytes cross TLS, the master's disk and the decoder one after another. For a task, about half is the
+worker's: it decodes 400,000 inputs, and encodes them twice more to check that they are unchanged. A quarter is the script's walk over the list of futures.
