@@ -100,9 +100,10 @@ def _time_in_turn(
     seconds, digests = defaultdict(list), {}
     for repeat in range(given.repeats):
         for way in (way for way in given.ways if way != "oracle" or not repeat):
-            with tempfile.TemporaryDirectory(dir=inputs.parent) as folder:
+            with tempfile.TemporaryDirectory(prefix="tessel-study-") as folder:
                 work = Path(folder, "work")
-                shutil.copytree(inputs, work, copy_function=os.link)
+                shutil.copytree(inputs, work, ignore=shutil.ignore_patterns("archive"))
+                (work / "archive").symlink_to(inputs.absolute() / "archive")
                 command, variables = _set_up(name, way, work, given)
                 variables["TESSEL_HOME"] = f"{folder}/home"
                 arguments = [size, given.seed, *[way] * (way in ("pool", "dask"))]
