@@ -58,7 +58,8 @@ def test_a_second_run_is_named_and_counted(name, tmp_path, monkeypatch):
 
     with EMBEDDED.start(folder, env={"TESSEL_SLOTS": "4", "TESSEL_PROGRESS": "plain"}) as running:
         limits = await_limits(running, has_cost_most)["insight"]["limits"]
-        running.wait_for(lambda: "tessel: after" in running.stderr, "a line of progress")
+        shown = "1 on trial" if cause == "trials" else "tessel: after"
+        running.wait_for(lambda: shown in running.stderr, "a line of progress")
         (folder / "go").touch()
         outcome = running.finish()
     assert [e["site"] for e in limits if e["cause"] == cause] == [f"{folder / SCRIPT}:{line}"]

@@ -106,3 +106,4 @@ class Snapshot(Message):
     failures: list[Failed]  #: Since the last snapshot; only each line's first few.
     lost_nodes: list[str]  #: Since the last snapshot.
     ahead: int = 0  #: Tasks that have run before their calls, and are in no other count.
+    trials: int = 0  #: Second runs of done tasks that are under way. Nor are those.

@@ -78,6 +78,7 @@ def _are_inherited() -> bool:
 def _open(module: str, given: Settings) -> Sighting:
     if module not in running or running[module].is_inherited:
         running[module] = _made[module] = Sighting(given)
+        running[module].has_silent_heirs = not variables.is_watched(imported.SET_BY_CALLS)
         for each in module, *imported.importers():
             _by_package[each.partition(".")[0]].add(module)
     return running[module]

@@ -98,7 +98,7 @@ class Progress:
                         self._show(shown, seconds)
 
     def _show(self, snapshot: Snapshot, seconds: float) -> None:
-        is_active = bool(snapshot.running or snapshot.waiting)
+        is_active = bool(snapshot.running or snapshot.waiting or snapshot.trials)
         while self._news:
             if isinstance(news := self._news.popleft(), str):
                 self._say(news)

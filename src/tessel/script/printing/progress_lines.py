@@ -20,6 +20,8 @@ def describe(snapshot: Snapshot) -> str:
     if insight.activity == "window":
         parts.append("window full")
     parts += [f"{snapshot.running:,} running", f"{snapshot.waiting:,} waiting"]
+    if snapshot.trials:
+        parts.append(f"{snapshot.trials:,} on trial")
     if insight.rate:
         parts.append(format_rate(insight.rate))
     if (insight.seconds_left or 0) >= 1:  # A sync in a loop always has less, which says nothing.

@@ -26,20 +26,20 @@ class Sightings:
         own = (each for each in touches.sightings.items() if not each[1].is_inherited)
         return any(self._missed(*each, left) for each in own) or bool(self.void(touches, left))
 
-    def void(self, touches: Touches, left: Settings) -> list[int]:
-        """Return the names of those that a new worker would put right.
+    def void(self, touches: Touches, left: Settings) -> dict[int, Sighting]:
+        """Return those that a new worker would put right, by name.
 
         It would not if a variable has changed since the first import. And a module that only lists
         the environment is taken to have no use for what other libraries' imports set.
         """
-        names = []
+        found = {}
         for module, sighting in touches.sightings.items():
             missed = self._missed(module, sighting, left)
             keys = {key for key in missed if key in sighting.reads or key in self._set_by_calls}
             then = self._first.get(module, (0, left))[1]
             if keys and keys.isdisjoint(differing_keys(then, left)):
-                names.append(sighting.name_in(module))
-        return names
+                found[sighting.name_in(module)] = sighting
+        return found
 
     def _missed(self, module: str, sighting: Sighting, left: Settings) -> list[str]:
         if module in self._first and self._first[module][0] == sighting.digest:

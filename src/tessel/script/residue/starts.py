@@ -9,7 +9,7 @@ from tessel.script.residue.objects import Named, Names
 from tessel.script.residue.verdicts import Verdicts
 from tessel.values import residue
 from tessel.values.joins import Joins
-from tessel.values.residue import Keys, Settings, Start
+from tessel.values.residue import Keys, Settings, Sighting, Start
 
 
 class Starts:
@@ -93,14 +93,11 @@ class Starts:
         self._stale.append(site)
         self._ordered += [site] * in_order
 
-    def shun_workers(self, site: int, void: list[int]) -> None:
-        """No call is to run again in a worker that has made one of these sightings.
-
-        The site's later calls may have run in one, and have not all said so.
-        """
-        if not self._void.issuperset(void):
-            self._void.update(void)
+    def shun_workers(self, site: int, void: dict[int, Sighting]) -> None:
+        """No call is to run again in a worker that has made one of these, which are by name."""
+        if any(void[name].has_silent_heirs for name in void.keys() - self._void):
             self.take_back_later(site, in_order=False)
+        self._void.update(void)
 
     def send_redo(self) -> None:
         again, self._again = self._again, {}
