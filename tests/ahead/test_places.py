@@ -6,6 +6,7 @@ import textwrap
 
 import pytest
 
+from tessel.script.ahead.frames import outside_tessel
 from tessel.script.ahead.habits import Habit, Record, Rung
 from tessel.script.ahead.roles import catcher_of
 from tessel.script.ahead.stack import Stack
@@ -24,7 +25,7 @@ class Follower:
         self.counts, self.places = {}, {}
 
     def call(self, *words):
-        self.stack.follow(frame := sys._getframe(1), (0, 0))
+        self.stack.follow(outside_tessel(frame := sys._getframe(1)), (0, 0))
         self.places[words] = self.stack.place_call(frame.f_lineno)
         self.counts[words] = tuple(turn.loop.count for turn in self.stack.turns[1:])
         if self.skips(*words):

@@ -42,6 +42,7 @@ class Spot(NamedTuple):
 
     code: CodeType  #: `place_of` holds while it is alive.
     line: int  #: A hash. Python moves a call to another instruction once it has run a few times.
+    is_tessels: bool = False  #: But for the function that the script calls as a task.
     is_users: bool = False
     is_librarys: bool = False
     number: int = 0  #: For its file and position, the same in every process.
@@ -66,6 +67,7 @@ class Found(NamedTuple):
     consumers: tuple[Run, ...]
 
 
+Frames = list[tuple[FrameType, Spot]]
 _spots: dict[int, Spot] = {}
 
 
@@ -91,19 +93,28 @@ def outwards(frame: FrameType | None) -> Iterator[tuple[FrameType, Spot]]:
         frame = frame.f_back
 
 
-def line_of(frame: FrameType) -> int:
+def outside_tessel(frame: FrameType | None) -> Frames:
+    """Return the frames that can tell of a loop, from the innermost out."""
+    found, known = [], _spots.get
+    while frame is not None:
+        if not (spot := known(place_of(frame)) or spot_of(frame)).is_tessels:
+            found.append((frame, spot))
+        frame = frame.f_back
+    return found
+
+
+def line_of(frames: Frames) -> int:
     """Return a number for the user's line and its callers. It is the same in every process."""
-    users = (spot.number for _, spot in outwards(frame) if spot.is_users)
-    return hash(tuple(itertools.islice(users, _CALLERS))) % 2**32
+    return hash(tuple([spot.number for _, spot in frames if spot.is_users][:_CALLERS])) % 2**32
 
 
-def loops_around(innermost: FrameType) -> list[Found]:
+def loops_around(frames: Frames) -> list[Found]:
     """Return them from the outermost in."""
     found: list[Found] = []
     heads: tuple[Run, ...] = ()
     caller: tuple[FrameType, Spot] | None = None  # The last of the user's frames.
     has_library = False  # Since then.
-    for frame, spot in reversed(list(outwards(innermost))):
+    for frame, spot in reversed(frames):
         has_library |= spot.is_librarys
         if caller and spot.may_be_called_back:
             is_direct = caller[1].callee in (None, spot.code.co_name) or not spot.is_users
@@ -116,7 +127,8 @@ def loops_around(innermost: FrameType) -> list[Found]:
             for loop in spot.bodies:
                 found.append(Found((loop, tag_of(frame)), spot, None, heads * spot.is_resumable))
                 heads = ()
-            heads += tuple((loop, tag_of(frame)) for loop in spot.heads)
+            for loop in spot.heads:
+                heads += ((loop, tag_of(frame)),)
     return found
 
 
@@ -124,7 +136,8 @@ def _look_at(frame: FrameType) -> Spot:
     code, offset, file = frame.f_code, frame.f_lasti, frame.f_code.co_filename
     own = hash((id(code), frame.f_lineno))
     if is_tessel_file(file) or file.startswith("<frozen importlib"):
-        return Spot(code, own, may_be_called_back=code.co_qualname == _TASK)
+        is_task = code.co_qualname == _TASK
+        return Spot(code, own, is_tessels=not is_task, may_be_called_back=is_task)
     if not sources.is_users(file):
         return Spot(code, own, is_librarys=True)
     line, end_line, column, end = next(itertools.islice(code.co_positions(), offset // 2, None))

@@ -35,11 +35,11 @@ class Habit:
     retries: int = 0
     wrong_finishers: int = 0
     excuses: int = 2  #: For wrong turns that follow a change to the process, such as an import.
-    pause: float = 0.0  #: Seconds. It grows with each spine that makes no call.
+    pause: float = 0.0  #: Seconds. It grows with each spine that has been of no use.
     paused_until: float = 0.0
 
     def credit(self) -> None:
-        self.score = min(self.score + 1, _MOST_SCORE)
+        self.score, self.pause = min(self.score + 1, _MOST_SCORE), self.pause / 2
 
     def strike(self) -> bool:
         """Scouts have got one of its turns wrong. Return whether it climbs."""

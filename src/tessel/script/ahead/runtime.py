@@ -3,8 +3,9 @@
 import os
 import resource
 import threading
+from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from tessel.ambient import limits, signals
 from tessel.paths import probes
@@ -66,13 +67,13 @@ class Runtime:
         self._limits = {kind: resource.getrlimit(kind)[0] for kind in limits._inherited}
         return not self._files.retirer._is_busy or bool(self._files.retirer.behind)
 
-    def leave_script(self) -> None:
+    def leave_script(self, end: Callable[[object], NoReturn]) -> None:
         """This is a new fork of the script. None of its other threads is here."""
         session, files, here = self._session, self._files, threading.current_thread()
         for kind, soft in limits._inherited.items():  # The jail has lowered some.
             if self._limits[kind] == soft:
                 limits._inherited[kind] = resource.getrlimit(kind)[0]
-        session.unwind = session.finish = end_scout  # type: ignore[method-assign,assignment]
+        session.unwind = session.finish = end  # type: ignore[method-assign,assignment]
         files._shower._is_closed, files._shower._thread = True, here
         staging = files._publisher.staging
         staging.ask = lambda paths, is_due=False: None  # type: ignore[method-assign,misc]

@@ -54,13 +54,13 @@ class _Scout(Role):
 
     def _after_turns(self, left: list[Turn]) -> None:
         if self._scope in left:
-            self._end("its turn is over")
+            self.end("its turn is over")
         super()._after_turns(left)
 
     def _is_scopes(self, loop: turns.Loop | None, frame: FrameType) -> bool:
         return (loop, frame.f_trace) in (self._scope.loop.run, *self._scope.loop.consumers)
 
-    def _end(self, why: object) -> NoReturn:
+    def end(self, why: object) -> NoReturn:
         try:
             self._link.flush()
         finally:
@@ -80,7 +80,7 @@ class Finisher(_Scout):
         """Send a spine through any inner loop that has had none."""
         limit_computing()
         if self._is_unlikely:  # It would keep a finisher of a later turn from being forked.
-            self._end("its last call is unlikely")
+            self.end("its last call is unlikely")
         self._follow(wait.frame)
         free = self._skippable(self._scope, wait) if self.sends_spines else []
         if free and not free[-1].loop.is_scouted and free[-1].place:
@@ -92,7 +92,7 @@ class Finisher(_Scout):
 
     def catches(self, loop: turns.Loop | None, frame: FrameType) -> bool:
         if self._is_scopes(loop, frame) and not isinstance(sys.exception(), GeneratorExit):
-            self._end(sys.exception())
+            self.end(sys.exception())
         return False
 
 
@@ -175,14 +175,14 @@ class Spine(_Scout):
                 self._count_barren()
                 return True
         if self._is_scopes(loop, frame):
-            self._end(error)
+            self.end(error)
         return False
 
     def _is_startable(self, call: Call) -> bool:
         if self._leaving or self._dry_turn():
             self._dry += 1
             if self._dry > 4 * _MOST_DRY:
-                self._end("it cannot get out of a turn")
+                self.end("it cannot get out of a turn")
             return False
         for version in self._known.lacking.intersection(call[3]):
             self._report_chain(self._tainted.get(version))
@@ -215,7 +215,7 @@ class Spine(_Scout):
         if turned and turned.habit.may_end and is_repeat:
             if len(self._free_turns()) > 1:
                 self._report_chain(self._skipped)
-            self._end("its turns repeat")
+            self.end("its turns repeat")
 
     def _check_file(self, name: object) -> None:
         if isinstance(name, str):
@@ -225,7 +225,7 @@ class Spine(_Scout):
         turned = self._stack.compare(earlier)[1] if earlier else None
         if turned and not turned.habit.retries:
             self._link.say(words.write(words.Word.CHAIN, turned.habit.number))
-            self._end("its turns are a chain")
+            self.end("its turns are a chain")
 
     def _hand_over(self) -> Role | None:
         """Fork a finisher if the turn needs one. Return its role in it."""
@@ -261,7 +261,7 @@ class Spine(_Scout):
     def _give_up(self) -> Turn:
         """Return the innermost turn that the next one can do without, and stop trusting it."""
         if not (owned := [turn for turn in self._free_turns() if turn.is_owned]):
-            self._end("no loop is left")
+            self.end("no loop is left")
         owned[-1].is_dry, self._dry = True, 0
         return owned[-1]
 
@@ -291,15 +291,15 @@ class Spine(_Scout):
     def _dry_turn(self) -> Turn | None:
         return next((turn for turn in self._stack.turns if turn.is_dry), None)
 
-    def _end(self, why: object) -> NoReturn:
+    def end(self, why: object) -> NoReturn:
         if self._scope is self._stack.root:
             self._link.say(words.write(words.Word.DONE, self._habit.number, self._found))
-        super()._end(why)
+        super().end(why)
 
     def _count_barren(self) -> None:
         self._barren = 0 if self._calls else self._barren + 1
         if self._barren > _MOST_BARREN:
-            self._end("its turns make no calls")
+            self.end("its turns make no calls")
 
     def _after_turns(self, left: list[Turn]) -> None:
         super()._after_turns(left)
@@ -327,10 +327,10 @@ class Vanguard(Spine):
 
     def _hand_over(self) -> None:
         if self._unfinished > 2 * self._known.slots:
-            self._end("it has filled the slots")
+            self.end("it has filled the slots")
 
-    def _end(self, why: object) -> NoReturn:
-        _Scout._end(self, why)
+    def end(self, why: object) -> NoReturn:
+        _Scout.end(self, why)
 
 
 class Probe(Spine):
@@ -344,7 +344,7 @@ class Probe(Spine):
 
     def _note_call(self, call: Call) -> None:
         self._tell_of_first(call)
-        self._end("it has got to the next turn")
+        self.end("it has got to the next turn")
 
-    def _end(self, why: object) -> NoReturn:
+    def end(self, why: object) -> NoReturn:
         end_scout(why)

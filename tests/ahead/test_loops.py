@@ -1,0 +1,250 @@
+"""Loops that wait at every turn. In each, a call can end only once a later turn's has started."""
+
+import os
+import signal
+import textwrap
+
+import psutil
+import pytest
+
+from tessel.intercept.preload import loaded
+from tests.support.clusters import running_cluster
+from tests.support.commands import wait_until
+from tests.support.scripts import assert_same, run_with_oracle, write_files
+
+pytestmark = pytest.mark.skipif(
+    loaded().tessel_jail_landlock_version() < 3, reason="the kernel has no Landlock"
+)
+
+AHEAD = {"TESSEL_AHEAD": "1"}
+#: An attempt may leave no trace, so tasks meet by the names of their processes.
+PRELUDE = """
+import ctypes, glob, os, sys, time
+import numpy as np
+import tessel
+from tessel import ReadWrite, WriteFile, task
+
+MEMBERS, WAITS, TOKEN = 12, 7, sys.argv[1]
+IS_LINE_BY_LINE = "oracle" in tessel.__file__
+
+def names():
+    for path in glob.glob("/proc/[0-9]*/comm"):
+        try:
+            with open(path) as file:
+                yield file.read().strip()
+        except OSError:
+            pass
+
+def meet(member, counts):
+    '''One member waits until a later one has made a call that counts.'''
+    if not IS_LINE_BY_LINE:
+        if member > WAITS and counts:
+            ctypes.CDLL(None).prctl(15, TOKEN.encode())
+        time.sleep(0.1)
+        while member == WAITS and counts and TOKEN not in names():
+            time.sleep(0.05)
+
+@task
+def model(member, x=0.0, counts=True):
+    meet(member, counts)
+    return np.tanh(member / 10 + x)
+
+@task
+def fragile(member, step):
+    meet(member, step < 1)
+    if step >= 1:
+        raise ValueError(member)
+    return member * step
+
+@task
+def advance(member, state: ReadWrite[np.ndarray], out: WriteFile, counts=True):
+    meet(member, counts)
+    state += member
+    np.savetxt(out, state)
+"""
+LOOPS = {
+    "prints": """
+        for member in range(MEMBERS):
+            print(member, model(member))
+        """,
+    "draws before its call": """
+        rng = np.random.default_rng(0)
+        for member in range(MEMBERS):
+            print(model(member, rng.normal()) * 2)
+        """,
+    "counts after its wait": """
+        member = 0
+        while member < MEMBERS:
+            print(model(member))
+            member += 1
+        """,
+    "calls again after its wait": """
+        for member in range(MEMBERS):
+            first = float(model(member, counts=False))
+            print(model(member, first))
+        """,
+    "waits at every step": """
+        for member in range(MEMBERS):
+            x = 0.0
+            for year in range(3):
+                x = model(member, x, counts=year == 2)
+                print(member, year, x)
+        """,
+    "is nested": """
+        for scenario in range(MEMBERS // 2):
+            for member in range(2 * scenario, 2 * scenario + 2):
+                print(model(member))
+        """,
+    "retries": """
+        for member in range(MEMBERS):
+            step = 1.0
+            for attempt in range(3):
+                try:
+                    print(fragile(member, step))
+                    break
+                except ValueError:
+                    step /= 2
+        """,
+    "syncs": """
+        for member in range(MEMBERS):
+            print(tessel.sync(model(member)))
+        """,
+    "has a barrier": """
+        for member in range(MEMBERS):
+            advance(member, np.zeros(2), f"{member}.txt")
+            tessel.barrier()
+        """,
+    "reads, renames and logs": """
+        with open("log.txt", "w") as log:
+            for member in range(MEMBERS):
+                advance(member, state := np.zeros(2), f"{member}.txt", counts=False)
+                print(np.loadtxt(f"{member}.txt"), file=log, flush=True)
+                advance(member, state, f"{member}.new")
+                os.replace(f"{member}.new", f"{member}.txt")
+                print(np.loadtxt(f"{member}.txt"))
+        """,
+    "overwrites one file": """
+        for member in range(MEMBERS):
+            advance(member, np.zeros(1 + member), "out.txt")
+            print(np.loadtxt("out.txt"))
+        """,
+    "is a comprehension": """
+        print([float(model(member)) for member in range(MEMBERS)])
+        """,
+    "is a generator expression": """
+        print(sum(float(model(member)) for member in range(MEMBERS)))
+        """,
+    "is a generator": """
+        def members():
+            for member in range(MEMBERS):
+                yield model(member)
+        for result in members():
+            print(result)
+        """,
+    "is map": """
+        def solve(member):
+            return float(model(member, float(model(member, counts=False))))
+        print(list(map(solve, range(MEMBERS))))
+        """,
+    "is in pandas": """
+        import pandas as pd
+        frame = pd.DataFrame({"member": range(MEMBERS)})
+        print(frame.apply(lambda row: 2 * model(int(row.member)), axis=1).tolist())
+        """,
+    "is in SciPy": """
+        from scipy.optimize import approx_fprime
+        print(approx_fprime(np.zeros(MEMBERS), lambda x: 1 * model(int(x.argmax()), x.sum())))
+        """,
+}
+
+
+@pytest.fixture(scope="module")
+def runner(tmp_path_factory, private_environment):
+    with running_cluster(tmp_path_factory.mktemp("cluster"), nodes=2, slots=3) as cluster:
+        yield cluster.runner
+
+
+@pytest.fixture
+def run(runner, tmp_path):
+    def check(text, **env):
+        files = {"script.py": PRELUDE + textwrap.dedent(text)}
+        how = {"args": [os.urandom(6).hex()], "env": AHEAD | env}
+        expected, actual = run_with_oracle(runner, tmp_path, files, **how)
+        assert expected.status == 0, str(expected)
+        assert_same(expected, actual)
+        return actual
+
+    return check
+
+
+@pytest.mark.parametrize("loop", LOOPS)
+def test_later_turns_run_while_the_script_waits_in_a_loop_that(run, loop):
+    assert run(LOOPS[loop]).report["ahead: adopted"] > 0
+
+
+def test_a_script_that_never_waits_in_a_loop_has_no_scout(run):
+    text = "print(tessel.sync([model(member, counts=False) for member in range(MEMBERS)]))"
+    assert "ahead: scouts" not in run(text).report
+
+
+def test_with_the_switch_off_there_is_no_scout(run):
+    text = "for member in range(3): print(model(member))"
+    assert "ahead: scouts" not in run(text, TESSEL_AHEAD="0").report
+
+
+#: Only a scout gets to the second turn with the first one's result missing.
+ASTRAY = """
+    done = set()
+    for member in range(4):
+        if member and member - 1 not in done:
+            DEED
+        print(model(member))
+        done.add(member)
+    """
+
+
+@pytest.mark.parametrize(
+    "deed", ["os.abort()", "ctypes.string_at(0)", "sys.exit(3)", "time.sleep(999)", "while 1: 0"]
+)
+def test_a_scout_that_crashes_or_hangs_costs_only_speed(run, deed):
+    assert run(ASTRAY.replace("DEED", deed)).stderr == ""
+
+
+def test_a_script_with_a_thread_is_told_once_why_it_has_no_scout(run):
+    text = """
+        import threading
+        threading.Thread(target=time.sleep, args=[999], daemon=True).start()
+        for member in range(4):
+            print(model(member))
+        """
+    assert run(text).stderr.count("with no scout: the script has other threads") == 1
+
+
+def test_a_script_that_cannot_be_jailed_is_told_once(run):
+    text = """
+        import signal
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        for member in range(4):
+            print(model(member))
+        """
+    assert run(text).stderr.count("with no scout: the script handles SIGCHLD") == 1
+
+
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGINT])
+def test_no_scout_outlives_the_script(runner, tmp_path, ending):
+    token = os.urandom(6).hex()
+    text = "ctypes.CDLL(None).prctl(15, TOKEN.encode()); time.sleep(999)"
+    text = textwrap.dedent(ASTRAY).replace("DEED", text).replace("model(member)", "endless()")
+    write_files(
+        tmp_path, {"script.py": f"{PRELUDE}\nendless = task(lambda: time.sleep(999)){text}"}
+    )
+
+    def scouts():
+        processes = psutil.process_iter(["name", "status"])
+        return [p for p in processes if p.info["name"] == token and p.info["status"] != "zombie"]
+
+    with runner.start(tmp_path, args=[token], env=AHEAD) as running:
+        running.wait_for(scouts, "a scout that hangs")
+        running.process.send_signal(ending)
+        running.wait()
+        wait_until(lambda: not scouts(), "the scout's end")
