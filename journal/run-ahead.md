@@ -47,7 +47,11 @@ runtime, and `runtime.py` lists the few things that it changes there.
 
 ## Figures
 
-FIGURES
+`python -m bench.loops`, 32 slots, one run each, five at a time on six cores each of an idle machine. Output and files were right in all that ended.
+
+| flood | runoff | tracer | aquifer | overturning | snow | larval | lake | warming | glacier, surge, estuary, soil |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.79 | 0.81 | 0.79 | 0.73 | 0.73 | 0.72 | 0.70 | 0.69 | 0.62 | under 0.55 |
 
 ## What failed, and wrong guesses
 
@@ -66,4 +70,6 @@ FIGURES
 
 ## What stands in the way
 
-STANDS
+- **The drain.** A perfect scout that starts members in program order gets 0.88 on these scripts (computed), and start-up takes 0.8 to 2.2 s of 25.
+- **The script's own lines.** `surge_program` and `estuary_shell` spend their time starting programs, one after another.
+- **A lazy import** in the first turn changes every task's kind, and so voids the first wave: 2.1 s in `larval_drift`, 2.5 s in `warming_scenarios`.
