@@ -8,6 +8,7 @@ brings the file's content with it.
 import functools
 import gc
 import io
+import operator
 import os
 import sys
 from collections.abc import Callable, Sequence
@@ -59,9 +60,12 @@ def reduce_locks(combined: Any) -> tuple[Any, ...]:
     return type(combined), (tuple(locks),)
 
 
-RULES = {
-    # Its pickle is whole. A test of that would copy it for each call, as no two have one address.
-    "pyarrow.lib.Buffer": lambda buffer: buffer.__reduce_ex__(4),
+RULES: dict[str, Callable[[Any], Any]] = {
+    # pandas keeps text in these. Their pickles are whole, which would be tested at each call.
+    **{
+        f"pyarrow.lib.{name}": operator.methodcaller("__reduce_ex__", 4)
+        for name in ("Buffer", "DataType", "StringArray", "LargeStringArray")
+    },
     **wrapped.RULES,
     "xarray.backends.file_manager.CachingFileManager": reduce_manager,
     "xarray.backends.locks.CombinedLock": reduce_locks,

@@ -22,8 +22,9 @@ _USUAL = frozenset(vars(logging.Handler()))
 
 
 def any_is_unwatched() -> bool:
-    handlers = logs.handlers.values()
-    return bool(handlers) and any(map(_is_unwatched, filter(_is_users, handlers)))
+    if not logs.handlers:
+        return False
+    return any(map(_is_unwatched, filter(_is_users, logs.handlers.values())))
 
 
 def _is_users(item: object) -> bool:

@@ -23,6 +23,7 @@ from tessel.usercode.gating import looks, sources
 from tessel.values import hooks
 from tessel.values.modules import is_user_class, is_user_file, is_user_module
 
+_STANDARD = logging.StreamHandler, logging.FileHandler, logging.Formatter, type(None)
 _ABSENT, _ITEMS = object(), object()
 Contents = dict[Any, Any]  #: Under `_ITEMS`, that of a list or set.
 
@@ -151,6 +152,9 @@ def _changed_by(code: CodeType) -> set[str]:
 
 
 def has_users_code(handler: logging.Handler) -> bool:
+    """It is asked of each handler at each call."""
+    if type(handler) in _STANDARD and type(handler.formatter) in _STANDARD and not handler.filters:
+        return False
     parts = (
         getattr(each, "__func__", each) for each in (handler, handler.formatter, *handler.filters)
     )

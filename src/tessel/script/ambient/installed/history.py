@@ -89,9 +89,11 @@ def add(step: Step) -> None:
 
 
 def by_other_threads() -> list[Step]:
-    own = threading.current_thread()
-    others = (step for step, thread in [*_takers.values()] if thread is not own)
-    return [step for step in others if any(step is each for each in steps.taken)]
+    own, found = threading.current_thread(), []
+    for step, thread in [*_takers.values()]:
+        if thread is not own and any(step is each for each in steps.taken):
+            found.append(step)
+    return found
 
 
 def _note_taker(step: Step) -> None:
