@@ -242,6 +242,15 @@ def test_a_job_that_waits_for_a_template_holds_up_no_other_and_gets_one_in_the_e
     assert late.done == 1
 
 
+def test_one_jobs_huge_template_makes_no_other_wait_for_a_place():
+    node = Node(megabytes=4000)
+    huge, late = Job(node, template=1000), Job(node)
+    huge.submit(1, megabytes=1, seconds=100)
+    node.run(1)
+    late.submit(1, megabytes=1, seconds=1)
+    assert late.running
+
+
 def test_idle_workers_are_bounded_in_number():
     node = Node(megabytes=100_000, slots=4)
     for job in [Job(node) for _ in range(20)]:
