@@ -11,7 +11,7 @@
 | Compact and defragment, as for our own | Other clients may read history, and a defragmentation stalls them. |
 
 The guard is at 90% of the quota, and not at 75% as for our own, since others' data may take most of it. It goes by the bytes in use, and the quota by the file's size.
-The first test had a quota of 32 MiB, and met it with under 91% in use: large values leave a few megabytes of free pages behind. At 128 MiB the guard comes first.
+The first test had a quota of 32 MiB, and met it with under 91% in use: large values leave a few megabytes of free pages behind. At 64 MiB, with smaller values at the end, the guard comes first.
 
 A discard frees room only after the site's next compaction, and the message says so.
 

@@ -1,7 +1,6 @@
 """A site's etcd that fills says so, loses nothing, and stays usable for its other clients."""
 
 import asyncio
-import itertools
 import os
 
 import pytest
@@ -16,7 +15,7 @@ from tests.support.clusters import running_cluster
 from tests.support.commands import wait_until
 
 MB = 2**20
-QUOTA = 128 * MB
+QUOTA = 64 * MB
 
 
 @pytest.fixture
@@ -31,16 +30,22 @@ def problem(cluster):
     return cluster.status()["heads"][0]["problem"]
 
 
-def others_put(url, number, size):
-    return call(url, ("kv/put", {"key": b"other/%d" % number, "value": os.urandom(size)}))
+def others_put(url, count, size):
+    pairs = (
+        {"key": b"other/" + os.urandom(8).hex().encode(), "value": os.urandom(size)}
+        for _ in range(count)
+    )
+    call(url, *(("kv/put", pair) for pair in pairs))
 
 
 def fill_nearly(url):
-    for number in itertools.count():
+    """Small values leave few free pages behind, which would count against the quota."""
+    others_put(url, 2 * 44, MB // 2)
+    while True:
         [status] = call(url, ("maintenance/status", {}))
         if (lacking := 0.91 * QUOTA - int(status["dbSizeInUse"])) < 0:
             return
-        others_put(url, number, MB // 2 if lacking > 16 * MB else MB // 16)
+        others_put(url, 1 + int(lacking / 2) // (MB // 16), MB // 16)
 
 
 def make_room(url):
@@ -59,7 +64,7 @@ def test_jobs_wait_below_the_quota_and_can_still_be_discarded(site):
         await asyncio.to_thread(wait_until, lambda: "so jobs wait" in problem(cluster), "a word")
         held = asyncio.create_task(client.append(waiting, 1, b"held"))
         await client.ask(CancelJob(spare.id, spare.epoch, discard=True))
-        await asyncio.to_thread(others_put, url, -1, 10)
+        await asyncio.to_thread(others_put, url, 1, 10)
         assert not held.done()
         await asyncio.to_thread(make_room, url)
         await held
@@ -73,8 +78,7 @@ def test_jobs_wait_below_the_quota_and_can_still_be_discarded(site):
 def test_a_job_that_meets_the_quota_names_it_and_goes_on_once_there_is_room(site, tmp_path):
     url, cluster = site
     with pytest.raises(StoreUnavailable, match="space exceeded"):
-        for number in range(256):
-            others_put(url, number, MB)
+        others_put(url, 128, MB)
     make_room(url)  # The alarm stays.
     (tmp_path / "script.py").write_text("import tessel\nprint(tessel.task(abs)(-7))")
     with cluster.runner.start(tmp_path) as running:
