@@ -108,9 +108,10 @@ def test_thousands_of_scouts_cost_each_event_little(tmp_path):
     assert all([*map(type, each.heard)] == [script.Values, script.Answer] for each in finishers)
 
 
+@pytest.mark.parametrize("calls", [1, SLOTS])
 @pytest.mark.parametrize(("doubt", "delay"), [(1, 0.5), (0, 1.5)])
-def test_a_call_takes_the_core_of_an_attempt_that_never_ends(tmp_path, doubt, delay):
-    later = [((0, number), {"seconds": 3.0}) for number in range(SLOTS)]
+def test_a_call_takes_the_core_of_an_attempt_that_never_ends(tmp_path, doubt, delay, calls):
+    later = [((0, number), {"seconds": 3.0}) for number in range(calls)]
     world = begin(tmp_path, waiting_script(*later))
     pass_time(world, 1)
     scout = Puppet(world)
@@ -120,6 +121,31 @@ def test_a_call_takes_the_core_of_an_attempt_that_never_ends(tmp_path, doubt, de
     assert world.run.master.dispatcher.placement.load == SLOTS
     finish(world)
     assert world.clock.now < 5 + 3 + 2 * delay
+
+
+def test_endless_attempts_of_a_brief_function_cannot_fill_the_nodes_queues(tmp_path):
+    own = programs.Script()
+    own.sync(*(own.call(0, number, seconds=0.001)[0] for number in range(200)))
+    own.sync(*own.call(1, "wait", seconds=5.0))
+    own.sync(*own.call(1, "last"))
+    world = begin(tmp_path, own.program())
+    pass_time(world, 2)
+    scout = Puppet(world)
+    for number in range(8 * SLOTS):
+        scout.call(1000 + number, programs.call(0, f"endless{number}", seconds=10**6))
+    finish(world)
+    assert world.clock.now < 10 and world.counted[0]["stopped for a call"]
+
+
+def test_a_call_on_several_nodes_gets_them_from_attempts(tmp_path, monkeypatch):
+    monkeypatch.setattr(KINDS[2], "nodes", 2)
+    world = begin(tmp_path, waiting_script(((2, "wide"), {})))
+    pass_time(world, 1)
+    scout = Puppet(world)
+    for number in range(2 * SLOTS):
+        scout.call(100 + number, programs.call(1, number, seconds=10**6))
+    finish(world)
+    assert world.clock.now < 8
 
 
 def test_doubtful_attempts_get_only_the_slots_that_others_leave(tmp_path):
