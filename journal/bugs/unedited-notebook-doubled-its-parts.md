@@ -9,5 +9,6 @@
 - **Rejected:** Saving whatever lies beside a new file. A kernel that only draws a figure would then take away the last one's results.
 - **Narrower fix:** The digests are back, but the same cells are not enough. A leftover is saved only if they have also made a file whose path differs just by a UUID,
   or by a time that lies within the runs (`undo/cells.py`). Such names were sure to differ, so they are no sign of other work. To take any long token for one would catch a date that was typed in.
+- **Cost:** If the same cells get other UUIDs from outside, as the names of their inputs, the killed kernel's files are saved and named, where they used to return.
 - **Left:** Other names by chance, such as a process's id: `unedited_notebook_doubles_parts`.
 - **Test:** `test_a_part_that_the_same_cells_make_again_does_not_return` and `test_a_file_returns_if_the_same_cells_do_other_work`, in `tests/insight/test_notebook_files.py`.

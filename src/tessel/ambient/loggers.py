@@ -138,7 +138,7 @@ def _flush_own_handlers() -> None:
     for logger, touch in [*_touched.items()]:
         for handler in logger.handlers:
             if handler not in touch.before["handlers"] and getattr(handler, "flushOnClose", True):
-                with contextlib.suppress(OSError, ValueError):  # As `logging.shutdown` does.
+                with contextlib.suppress(Exception):  # At its exit, Python would only show it.
                     handler.flush()
 
 
