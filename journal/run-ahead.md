@@ -3,7 +3,7 @@
 **The problem.** A loop that prints, tests or saves each member's result runs one member at a time: about 3% of achievable speed on
 32 slots. Of ten scripts by an author that saw only the API, nine did so. The idea: the script waits as it always has, while jailed
 copies of it, *scouts*, run on and start the calls that they meet. This file is about what the scouts do (`script/ahead/`). The
-master's part and the jail have their own.
+[master's part](adopting-attempts.md) and the jail have their own.
 
 A share is max(work / slots, longest chain) over the wall time, start-up included.
 
