@@ -30,7 +30,7 @@ would never have been let go among thousands. **Now scouts pin nothing.** One th
   ask, and give each call a *place*. A scout then needs no thread, and equal calls can be told apart.
 
 In the simulator, 3,456 members of four 10 s steps, each with a wait, took 90.3 s on 1,728 slots, where 80 is ideal. At most 2,618 model scouts
-were alive. The master's logic took 1.1 ms of CPU a call, on a crowded machine, and about half of that was run-ahead's. That is a fifth of a core.
+were alive. The master's logic took 1.3 ms of CPU a call, on a crowded machine, and about half of that was run-ahead's. That is a fifth of a core.
 It leaves out sockets and forks. No run had that many real scouts.
 
 ## Equal calls
@@ -60,8 +60,6 @@ An adopted call still cost a round trip, two thread switches and a turn of the m
 The master now sends the script a chain of the calls that it expects, with their results. The script compares kind, line, argument bytes and inputs,
 and settles the call itself, through the same code that takes the master's messages. The master decides all else beforehand, and promises only attempts
 with nothing left to check: no undeclared files, no failure, no trial. It may not abandon one until it has seen a call that was not kept.
-
-FIGURES
 
 Settling on the script's own thread met two places that try a reentrant lock to learn whether anyone is in a step. On that thread they succeed. That was found by reading, and no test drew it.
 

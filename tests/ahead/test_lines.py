@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import resource
 import socket
 
 import pytest
@@ -118,3 +119,13 @@ async def test_a_blob_is_taken_by_its_bytes_whatever_the_scout_claims(bench, fol
     part = (await bench.heard.get())[1].part
     assert part.size == len(data) and part.checksum != 2
     assert users.exists() and not os.path.exists(part.path)  # Nobody took it.
+
+
+def test_a_master_whose_address_space_is_limited_has_no_door(tmp_path, monkeypatch):
+    monkeypatch.setattr(resource, "getrlimit", lambda which: (2**34, 2**34))
+
+    async def start():
+        Bench(tmp_path)
+
+    with pytest.raises(OSError, match="ulimit -v"):
+        asyncio.run(start())
