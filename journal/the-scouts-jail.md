@@ -42,6 +42,16 @@ The view already copied a linked file before a change, for the store's files. So
 turns that it has left, which keeps its tree small. A link changes a file's change time and its count of names, and Tessel would take
 that for an edit, so the view shows the old ones.
 
+`python -m bench.jail`, on four cores with ext4, in ms until the parent goes on (medians of 30, one run). The scout had a file open for
+writing, so it also waited for its child to enter.
+
+| | Plain fork | From the script | From a scout, with 0 files | 10 | 100 | 1,000, in 200 folders |
+| --- | --- | --- | --- | --- | --- | --- |
+| Bare | 1.3 | 21 | 8.3 | 8.9 | 18 | 80 |
+| With xarray and SciPy | 7.2 | 55 | 15 | 17 | 23 | 77 |
+
+The script's fork is two, and it waits for the kernel's guards. A file costs about 0.07 ms, so a spine that kept a thousand would be bound by that.
+
 A *warden* process holds a descriptor for each scout. When one ends, however that came, it kills its process group and removes its
 tree. Programs cannot leave the group, since the filter ignores `setsid`. It also kills all scouts if their disk loses half of its room,
 down to 8 GiB, so that they never fill it under the script.

@@ -11,13 +11,10 @@ import resource
 import selectors
 import signal
 import socket
-import subprocess
-import sys
 from contextlib import suppress
-from pathlib import Path
 from typing import NamedTuple
 
-from tessel.system import removal
+from tessel.system import detached, removal
 
 _MAIN = f"import sys; sys.path.append(sys.argv[1]); import {__name__} as w; w.main(*sys.argv[2:])"
 _PIDFD_OPEN = 434
@@ -45,22 +42,11 @@ def descriptor_of(pid: int) -> int:
 
 
 def start(folder: str) -> socket.socket:
-    """Return the line to it. It is no child of the script, which may wait for all of those."""
+    """Return the line to it."""
     line, wardens = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     line.settimeout(None)  # The script may have set a default.
     with wardens, open(descriptor_of(os.getpid()), "rb", buffering=0) as script:
-        shell = ["/bin/sh", "-c", 'trap "" HUP INT TERM USR1 USR2; "$@" &', "sh"]
-        python = [sys.executable, "-IS", "-c", _MAIN, str(Path(__file__).parents[3])]
-        passed = wardens.fileno(), script.fileno()
-        subprocess.run(
-            [*shell, *python, folder, *map(str, passed)],
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-            pass_fds=passed,
-            start_new_session=True,
-            cwd="/",
-        )
+        detached.start(_MAIN, [folder], [wardens.fileno(), script.fileno()])
     return line
 
 
