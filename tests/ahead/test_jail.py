@@ -296,7 +296,7 @@ def test_gifts_are_the_latest_files_and_are_sent_once(account):
             for number in range(200):
                 Path(str(number)).write_text("x")
             Path("run/nml").write_text("3")
-            assert {"199", "run/nml"} < set(latest := given()) and "0" not in latest
+            assert {"199", "run", "run/nml"} < set(latest := given()) and "0" not in latest
         scouted(work)
     """)
 

@@ -12,11 +12,13 @@ from stat import S_ISDIR, S_ISLNK, S_ISREG
 from typing import NamedTuple
 
 from tessel.paths.hooks import unwatched
+from tessel.paths.names import parents
 from tessel.store.parts import Buffer
 from tessel.trees import sights
 from tessel.trees.sights import FOLDER, MISSING
 from tessel.trees.tree import Packed, Tree, pack_one
 from tessel.undo import is_placeholder
+from tessel.values import origin
 from tessel.values.uses import Deed, Uses, packed_folder
 
 _MOST_PATHS, _MOST_BYTES = 48, 32 * 2**20  # For one attempt.
@@ -75,9 +77,17 @@ def _within_limit(latest_first: list[_Item]) -> list[_Item]:
     return chosen
 
 
+def _with_folders(items: Sequence[_Item]) -> list[_Item]:
+    """A worker would make those on the way unasked, and leave them out of a listing's check."""
+    folders = {folder for each in items if each.mode for folder in parents(each.path)}
+    folders -= {"", origin.directory, *parents(origin.directory), *(each.path for each in items)}
+    found = ((folder, sights.status_of(folder)) for folder in folders)
+    return sorted([*items, *(_Item(path, s.st_mode, 0, 0, 0) for path, s in found if s)])
+
+
 def _pack(root: str, items: Sequence[_Item]) -> Uses:
     gift = Uses()
-    for path, mode, _, mtime_ns, _ in items:
+    for path, mode, _, mtime_ns, _ in _with_folders(items):
         with suppress(OSError):  # One of the scout's programs may have removed it.
             if not mode:
                 gift.add(path, Deed.REMOVE, MISSING, Packed(""))
