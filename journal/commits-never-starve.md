@@ -73,6 +73,14 @@ full for most of the run. A wait is from when a unit and all that it read are on
 | 1 | 260 s | 0.42 s | 0.09 / 0.69 / **1.01 s** | 0 for 8 deaths | 497 MB |
 | 0.5 | 308 s | 1.09 s | 1.4 / 8.8 / 16.6 s | 0 for 10 | 459 MB |
 
+Those came before the script's turn was bounded. The final code, on a machine that was twice as busy, had no refusal either:
+
+| The master | Took | Longest turn | Wait: median / 99% / longest |
+| --- | --- | --- | --- |
+| Speed 1, stepwise | 267 s | 0.75 s | 0.09 / 1.15 / 1.84 s |
+| Speed 1, with tours | 253 s | 0.57 s | 0.26 / 1.89 / 2.19 s |
+| Speed 0.5, with tours | 364 s | 0.95 s | 0.87 / 2.31 / 2.60 s |
+
 A like run of c57ca8d3, with a death every 180 s, had turns of 6 s and no commit for 54 s.
 
 **Each bound by itself**, in `tests/simulator/test_full_master.py`: six nodes, a death every 7 s, and a master that is charged 15 ms a message.
