@@ -68,6 +68,7 @@ Settling on the script's own thread met two places that try a reentrant lock to 
 The times of input files, the numbers of scratch folders, and the size of an old file that the call overwrites. No scout can know those. A worker says when
 either of the first two may have mattered. The rule for sizes is one-sided: the attempt must have been told of one at least as large, and the real one must not be empty.
 A resume ignores more, such as whether the old file exists at all. That is sound only because it starts from the same disk, so it was not taken over.
+For the same reason a resume could have taken an attempt that adoption would have refused. So an attempt's record has its scout's guess at those files, and a resume compares that.
 
 ## Guesses that could have hung or stopped a job
 

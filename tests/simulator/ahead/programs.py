@@ -17,7 +17,9 @@ def call(kind, label, inputs=(), sizes=(20,), seconds=0.1, prints=False, raises=
 
 
 def decode(kind, arguments, inputs):
-    return Call(kind, arguments, tuple(inputs), *literal_eval(arguments.decode().partition(" ")[2]))
+    return Call(
+        kind, arguments, tuple(inputs), *literal_eval("((" + arguments.decode().partition(" ((")[2])
+    )
 
 
 def report(call):

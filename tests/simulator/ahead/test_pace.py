@@ -3,12 +3,13 @@
 import pytest
 
 from tessel.protocol import ahead, script
-from tessel.protocol.work import Define, Kind
+from tessel.protocol.work import REPLACING, Define, Kind
 from tests.simulator.ahead import programs
 from tests.simulator.ahead.scouts import Habits
 from tests.simulator.ahead.world import AheadWorld
 from tests.simulator.masters import KINDS
 
+REPLACING_TEXT = REPLACING.decode()
 NODES, CORES = 4, 4
 SLOTS = NODES * CORES
 
@@ -92,6 +93,18 @@ def test_a_resume_shows_scouts_the_steps_that_were_done(tmp_path):
     finish(world)
     assert world.clock.now < years + 4
     assert len(world.checker.executions) <= members * (years + 1)
+
+
+@pytest.mark.parametrize(("guess", "is_taken"), [(b"0", False), (b"2", True)])
+def test_a_resume_takes_no_attempt_that_was_wrong_about_an_old_file(tmp_path, guess, is_taken):
+    world = begin(tmp_path, waiting_script(((0, REPLACING_TEXT % "2"), {})))
+    pass_time(world, 1)
+    Puppet(world).call(2, programs.call(0, REPLACING_TEXT % guess.decode()))
+    pass_time(world, 1)
+    world.run.kill()
+    world.start_run()
+    finish(world)
+    assert world.run.master.graph.skipped == is_taken
 
 
 def test_thousands_of_scouts_cost_each_event_little(tmp_path):
