@@ -78,6 +78,22 @@ LOOPS = {
             print(model(member))
             member += 1
         """,
+    "counts after a large value": """
+        @task
+        def field(member):
+            meet(member, True)
+            return np.full(400_000, member)
+        member = 0
+        while member < MEMBERS:
+            print(field(member).sum())
+            member += 1
+        """,
+    "has a library's thread": """
+        import threading
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+        for member in range(MEMBERS):
+            print(model(member))
+        """,
     "calls again after its wait": """
         for member in range(MEMBERS):
             first = float(model(member, counts=False))
@@ -213,7 +229,7 @@ def test_a_scout_that_crashes_or_hangs_costs_only_speed(run, deed):
 def test_a_script_with_a_thread_is_told_once_why_it_has_no_scout(run):
     text = """
         import threading
-        threading.Thread(target=time.sleep, args=[999], daemon=True).start()
+        threading.Thread(target=lambda: time.sleep(999), daemon=True).start()
         for member in range(4):
             print(model(member))
         """

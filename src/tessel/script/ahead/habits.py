@@ -33,6 +33,7 @@ class Habit:
     goes_on: bool = False  #: Its turns make calls after a wait, so they need finishers.
     idle_turns: int = 0  #: In a row, as a chain, while most slots stood empty.
     retries: int = 0
+    unsampled: int = 0  #: Waits that no spine could be carried through, for want of earlier values.
     wrong_finishers: int = 0
     excuses: int = 2  #: For wrong turns that follow a change to the process, such as an import.
     pause: float = 0.0  #: Seconds. It grows with each spine that has been of no use.

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, NoReturn
 import xxhash
 
 from tessel.protocol.ahead import NO_KIND, Give
+from tessel.protocol.endings import without_times
 from tessel.script.ahead import words
 from tessel.script.ahead.ending import end_scout, limit_computing, trace
 from tessel.script.ahead.habits import Rung
@@ -203,7 +204,7 @@ class Spine(_Scout):
 
     def _tell_of_first(self, call: Call) -> None:
         if turned := self._stack.compare(self._skipped)[1]:
-            digest = xxhash.xxh3_64_intdigest(call[2])
+            digest = xxhash.xxh3_64_intdigest(without_times(call[2]))
             self._link.say(words.write(self._word, turned.habit.number, digest))
 
     def _look_for_chain(self) -> None:
