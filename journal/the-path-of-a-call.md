@@ -49,12 +49,13 @@ another process, and an operation must be judged once, from one status.
 ## The budget
 
 `tests/test_call_budget.py` counts, for six cases, the frames to submit, to retire and in a worker, the system calls, and the looks at libraries.
-It has no clock. Three things made the first counts vary with the load, and each has a rule.
+It has no clock. Four things made the first counts vary with the load, and each has a rule.
 
 | Cause | Rule |
 | --- | --- |
 | The threads that send and receive run once for a batch, and batches shrink when the script is slow | The main thread is counted apart, and the standard library's frames not at all |
-| Some of a worker's and the retirer's frames are for a unit or a message | A function counts only if one task in four has it. A stage is not judged if its batches had under 20 tasks |
+| The main thread too works once for each batch, as it hears of dropped versions. That failed one of 60 runs at a load of 150 | Nothing below those functions is counted |
+| Some of a worker's and the retirer's frames are for a unit or a message | A function counts only if two tasks in five have it. A stage is not judged if its batches had under 20 tasks |
 | The script slept at each mark while it was measured | It waits for an answer on a pipe |
 
 So a busy machine may skip the judgement of the retirer and the workers, and never that of the call. The master is not counted here: its frames doubled under load.

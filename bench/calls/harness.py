@@ -36,7 +36,8 @@ class Mark(NamedTuple):
 
 @contextlib.contextmanager
 def cluster(variables: dict[str, str]) -> Iterator[Cluster]:
-    with tempfile.TemporaryDirectory(prefix="calls-") as name:
+    # The work on a path grows with its depth, so TMPDIR must not decide that.
+    with tempfile.TemporaryDirectory(prefix="calls-", dir="/tmp") as name:
         folder = Path(name)
         for each in "work", "own":
             (folder / each).mkdir()
