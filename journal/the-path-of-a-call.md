@@ -46,6 +46,20 @@ another process, and an operation must be judged once, from one status.
 
 **Start-up** is three processes that import side by side, NumPy included. It was not changed.
 
+## Calls that the cases do not have
+
+The steps were tuned on seven cases. Thirty other kinds of call were then counted, in one script with pandas, xarray and Matplotlib loaded. A call with
+scalars had 34 frames there, a third of them the gate's, for the helper that made it. These are the dearest, and the next to mend.
+
+| The call has | Frames | Cause |
+| --- | --- | --- |
+| A dataclass, an array, a `Path`, or a global array or dict | 55 to 85 | Only atoms, flat containers and versions are encoded the light way |
+| A new dict, array, view or dataclass | 85 to 130 | Each is kept, sampled and buried, in case a result holds a copy |
+| A log file | 70; it was 87 | The open file is looked at for each call |
+| A dataset | 620 | It is encoded again, and its index is sampled by a second encoding |
+| A new `Generator` | 950 | Its three objects are each sampled by an encoding, several times |
+| A small frame with a text column | 1,900; it was 2,400 | As for a dataset, with more parts |
+
 ## The budget
 
 `tests/test_call_budget.py` counts, for six cases, the frames to submit, to retire and in a worker, the system calls, and the looks at libraries.
