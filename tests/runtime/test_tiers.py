@@ -10,9 +10,11 @@ import pytest
 from tessel.node.job import JobData
 from tessel.protocol.nodes import Free, Hold, Keep, pack_number
 from tessel.protocol.work import LARGE_BYTES
+from tessel.store import bare
 from tessel.store.layout import Allocator
 from tessel.store.parts import make_part
 from tessel.store.tiers import TieredDisk
+from tessel.trees import tree
 
 PACK = pack_number(1, 1)
 pytestmark = pytest.mark.parametrize("size", [100, 5000, 2 * LARGE_BYTES + 1])
@@ -84,5 +86,18 @@ def test_a_readers_copy_that_cannot_be_moved_does_not_count(tmp_path, size):
         os.truncate(data.transfers.locate(extent)[0], 50)
         assert not await holds(data, extent)
         assert not any((tmp_path / "lasting").iterdir())
+
+    asyncio.run(scenario())
+
+
+def test_a_file_that_was_laid_bare_before_it_is_stored_spills_whole(tmp_path, size, local_disk):
+    async def scenario():
+        data, length, mode = start(tmp_path), bare.BARE_FROM_BYTES + size, 0o100644
+        local_disk.free = 2**20
+        data.shelf.disk.own(PACK)
+        part = make_part([os.urandom(length), tree.tail_of(mode, length)], str(tmp_path))
+        bare.lay_bare(part.path, mode, length, str(tmp_path / "lock"))
+        data.shelf.add(extent := Allocator(PACK).place(part), part)
+        assert await holds(start(tmp_path), extent)
 
     asyncio.run(scenario())

@@ -98,14 +98,40 @@ SCRIPT = f"""
 """
 
 
+# Each step reads the file of the one before, which may be small, in memory, a file or a bare one.
+RESTARTS = f"""
+    import hashlib, os, sys, time
+    from pathlib import Path
+    from tessel import ReadFile, WriteFile, sync, task, untracked
+
+    board = untracked(sys.argv[1])
+
+    @task
+    def step(member, year, old: ReadFile, new: WriteFile):
+        with open(board, "a") as calls:
+            print(member, year, file=calls)
+        time.sleep(0.05 * (board != os.devnull))
+        digest = hashlib.sha1(Path(old).read_bytes() + bytes([member, year])).digest()
+        Path(new).write_bytes(digest * {{9: 450_000, 10: 60_000, 11: 5000}}.get(member, 100))
+        return digest
+
+    Path("start").write_text("at rest")
+    digests = []
+    for member in range(12):
+        names = ["start", *(f"{{member}}-{{year % 2}}" for year in range({YEARS}))]
+        digests += [step(member, year, *names[year : year + 2]) for year in range({YEARS})]
+    print(sync(digests))
+"""
+
+
 @pytest.fixture
 def run(tmp_path):
     """Run the script in tours, and check it against the oracle. Return its steps' attempts."""
 
-    def run(cluster, trouble, outer="member", options=()):
+    def run(cluster, trouble, outer="member", options=(), script=SCRIPT):
         write_files(tmp_path, {"site/sitecustomize.py": EAGER_MASTER})
         for name in "plain", "real":
-            write_files(tmp_path / name, {"script.py": SCRIPT})
+            write_files(tmp_path / name, {"script.py": script})
         path = [str(tmp_path / "site"), *filter(None, [os.environ.get("PYTHONPATH")])]
         actual = cluster.runner.run(
             tmp_path / "real",
@@ -133,6 +159,10 @@ def test_each_step_is_run_and_traced_once(run, cluster, tmp_path, outer):
 @pytest.mark.parametrize("trouble", ["raises", "writes"])
 def test_a_step_with_other_news_ends_its_chain(run, cluster, trouble):
     run(cluster, trouble)
+
+
+def test_steps_hand_files_of_any_size_to_later_turns(run, cluster):
+    assert list(run(cluster, "none", script=RESTARTS).values()) == [1] * 12 * YEARS
 
 
 def test_chains_outlive_their_node(run, tmp_path):

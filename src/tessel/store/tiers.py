@@ -15,6 +15,7 @@ from pathlib import Path
 
 from tessel.protocol.nodes import Extent
 from tessel.protocol.work import LARGE_BYTES
+from tessel.store.bare import END_BYTES, read_end
 from tessel.store.disk import Carried, Disk, Fill
 from tessel.store.parts import checksum, checksum_all
 
@@ -78,8 +79,11 @@ class TieredDisk(Disk):
             super().adopt(extent, path)
             return
         with open(path, "rb") as file:  # This holds the node up, which slows what fills its disk.
-            for position in range(0, extent.size, LARGE_BYTES):
-                super().write(extent, position, file.read(LARGE_BYTES))
+            end = extent.size - END_BYTES
+            for position in range(0, end, LARGE_BYTES):
+                super().write(extent, position, file.read(min(LARGE_BYTES, end - position)))
+            # A later turn of a tour may have laid it bare.
+            super().write(extent, end, read_end(file.fileno(), extent.size))
         os.unlink(path)
 
     def sync(self, extents: Iterable[Extent], done: Callable[[], None]) -> None:
