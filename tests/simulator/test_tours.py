@@ -87,7 +87,7 @@ def story(tmp_path):
 
     with scaled_down(), touring() as tally, mock.patch.object(Workers, "on_start", count):
         story = Story(World(0, tmp_path, nodes=3, cores=2))
-        story.world.store_bytes = 10**9
+        story.world.store_bytes, story.tally = 10**9, tally
         yield story
     assert tally["toured"] > len(story.starts) / 2
 
@@ -153,6 +153,15 @@ def test_turns_take_more_cores_on_a_node_where_one_was_felled(story):
     assert len(workers.running) == 2
     story.finish()
     assert story.starts.total() == 18 * 10 + 1
+
+
+def test_chains_stay_where_they_are_when_every_node_has_narrowed(story):
+    story.begin(18, 10)
+    story.at(22)
+    for host in story.world.run.master.copies.hosts.values():
+        host.widths[0] = 2, 22.0, -1000  # For the rest of the job.
+    story.finish()
+    assert story.tally["given_back"] < 30
 
 
 def even(seconds):
