@@ -114,6 +114,14 @@ def test_a_master_that_is_back_from_a_pause_adopts_held_and_running_turns(story,
     assert story.world.run.master.adoptions.adopted > 6
 
 
+@pytest.mark.parametrize(("size", "is_cheap"), [(5000, True), (100_000, False)])
+def test_a_state_that_is_used_up_within_a_leg_is_stored_if_that_is_cheap(story, size, is_cheap):
+    story.begin(12, 12, size)
+    story.finish()
+    checksums = story.world.run.master.graph.versions.checksum
+    assert all(checksums[2 * task] for task in story.starts) == is_cheap
+
+
 def test_a_death_costs_only_the_nodes_last_leg(story):
     story.begin(18, 20)
     story.at(100)
