@@ -4,12 +4,16 @@ The share is max(work / slots, longest chain) over the script's wall time, start
 """
 
 import argparse
+import contextlib
 import json
 import re
 import statistics
 import sys
 import tempfile
+import threading
 from pathlib import Path
+
+import psutil
 
 from bench.clusters import BenchmarkFailed
 from bench.realistic import runs
@@ -78,12 +82,29 @@ def _on_tessel(words: list[str], given: argparse.Namespace) -> tuple[runs.Run, s
         report = folder.with_name("report.json")
         command = [given.tessel, "run", "--cluster", cluster, "--quiet", "--report", report]
         variables = {"TESSEL_AHEAD": "" if given.without_scouts else "1"}
-        run = runs.run_in([*command, *words], folder, variables, given.timeout)
+        peak, has_ended = [0], threading.Event()
+        if given.memory:
+            threading.Thread(target=_watch, args=(str(report), peak, has_ended)).start()
+        try:
+            run = runs.run_in([*command, *words], folder, variables, given.timeout)
+        finally:
+            has_ended.set()
         figures = json.loads(report.read_text())
     if given.stderr:
         print(run.stderr, figures, sep="")
     adopted, attempts = (figures.get(f"ahead: {each}", 0) for each in ("adopted", "attempts"))
-    return run, f", {adopted} of {attempts} attempts adopted by {figures['submitted']} calls"
+    remark = f", {adopted} of {attempts} attempts adopted by {figures['submitted']} calls"
+    return run, remark + f", {peak[0] / 1e6:.0f} MB in the script and its scouts" * given.memory
+
+
+def _watch(word: str, peak: list[int], has_ended: threading.Event) -> None:
+    """Keep the peak of the proportional set sizes of the processes with a word in their command."""
+    while not has_ended.wait(3):
+        total = 0
+        for process in psutil.process_iter():
+            with contextlib.suppress(psutil.Error):
+                total += process.memory_full_info().pss if word in process.cmdline() else 0
+        peak[0] = max(peak[0], total)
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -94,6 +115,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--times", type=int, default=1, metavar="K", help="multiplies the medium size's members")
     add("--shapes", action="store_true", help="time the functions of shapes/shapes.py instead")
     add("--without-scouts", action="store_true", help="turn run-ahead off")
+    add("--memory", action="store_true", help="also measure that of the script and its scouts")
     add("--slots", type=int, default=32, metavar="N", help="in all (default: 32)")
     add("--seed", default="0", metavar="S", help="for data and durations (default: 0)")
     add("--scripts", type=path, default=SCRIPTS, metavar="DIR", help="others of the same form")

@@ -226,6 +226,24 @@ def test_a_scout_that_crashes_or_hangs_costs_only_speed(run, deed):
     assert run(ASTRAY.replace("DEED", deed)).stderr == ""
 
 
+def test_a_child_that_goes_on_with_the_loop_leaves_the_scouts_alone(run):
+    text = """
+        is_child = False
+        for member in range(5000):
+            if member < 3:
+                print(model(member), flush=True)
+            elif member == 3 and not (is_child := not os.fork()):
+                os.wait()
+                break
+        if is_child:
+            turns = sys.modules.get("tessel.usercode.gating.turns")
+            print(turns and turns.listener, flush=True)
+            os._exit(0)
+        print(model(3))
+        """
+    assert "None" in run(text).stdout
+
+
 def test_a_script_with_a_thread_is_told_once_why_it_has_no_scout(run):
     text = """
         import threading
