@@ -79,8 +79,9 @@ def _note_loan(site: Site) -> bool:
 
 
 def _plain(array: Any) -> np.ndarray:
-    """Return a view that no trap guards."""
-    return np.ndarray.view(array, np.ndarray)
+    """Return a view that no trap guards. A part of a written array is trapped already."""
+    view: np.ndarray = native.as_real(array, functools.partial(np.ndarray.view, type=np.ndarray))
+    return view
 
 
 def _has_pointers(members: list[object], arrays: list[Any]) -> bool:
