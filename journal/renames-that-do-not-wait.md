@@ -21,7 +21,7 @@ stayed done. The undo log has come since. It takes back the script's changes aft
 
 ## When it still waits
 
-- Inside `try`, as before, and in a notebook, whose lines are not taken back.
+- Inside `try`, as before, and in a notebook or a handler, whose lines are not taken back.
 - If only the task can tell the result, as for `shutil.move` to a path that may be a folder.
 - Once tasks are known to write undeclared files.
 - At the script's next look at a path that no call has declared. The old wait had also put the task's *undeclared* files on disk, and

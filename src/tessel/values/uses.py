@@ -117,7 +117,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     builds: dict[bytes, str] = {}  #: If this only says which installed programs the task ran.
     #: If this only says that old files went unseen: one, a digest of all, and the attempt's mark.
     vanished: tuple[bytes, str, bytes] | None = None
-    may_ignore_time: bool = False  #: Only compiled code or a library got `time_ns`.
+    may_ignore_time: bool = False  #: In a speculative call: only a library got `time_ns`.
 
     @property
     def is_listing(self) -> bool:

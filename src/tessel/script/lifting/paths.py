@@ -6,6 +6,7 @@ result and its errors are the function's own. See `path_plans` for what it decla
 
 import functools
 import os
+import sys
 import weakref
 from types import FrameType, MethodType
 from typing import TYPE_CHECKING, Any
@@ -122,8 +123,9 @@ class PathLifter:
         return self._run(plan, row.name, args, kwargs, frame)
 
     def _may_defer(self) -> bool:
-        """A notebook's later lines could not be taken back, should the operation fail."""
-        return loader.has_script and not self._files.has_undeclared_writers
+        """Should the operation fail, a notebook's later lines stay done, and so do a handler's."""
+        can_go_back = loader.has_script and sys.exception() is None
+        return can_go_back and not self._files.has_undeclared_writers
 
     def _defer(self, plan: Plan, name: str, args: Any, kwargs: Any, frame: FrameType) -> Any:
         """Go on at once. An error then comes as a task's does, and later changes go back."""

@@ -1,0 +1,68 @@
+"""What a speculative attempt is given, and what it may not do. `test_gate` has the hazards."""
+
+import os
+import textwrap
+
+import pytest
+
+from tessel.intercept.preload import loaded
+from tests.support.cases import with_imports
+from tests.support.scripts import EMBEDDED, SCRIPT, assert_same, run_with_oracle, write_files
+
+pytestmark = pytest.mark.skipif(
+    loaded().tessel_jail_landlock_version() < 3, reason="the kernel has no Landlock"
+)
+
+
+def forced(how):
+    return {"TESSEL_AHEAD": "1", "TESSEL_AHEAD_FORCED": how}
+
+
+@pytest.mark.parametrize(
+    "reading", ['Path("nml").read_text()', 'subprocess.check_output(["cat", "nml"], text=True)']
+)
+def test_an_attempt_stands_if_it_was_given_the_namelist(reading, cluster, tmp_path):
+    """The scout writes each namelist after its fork, and so before the script does."""
+    source = f"""
+        @task
+        def begin():
+            pass
+        @task
+        def run():
+            print("<ran>", file=sys.stderr)
+            return {reading}
+        begin()
+        for member in range(4):
+            Path("nml").write_text(str(member))
+            print(run())
+    """
+    files = {SCRIPT: with_imports(textwrap.dedent(source))}
+    expected, actual = run_with_oracle(cluster.runner, tmp_path, files, env=forced("patient"))
+    assert_same(expected, actual)
+    assert actual.report["ahead: adopted"] > 0
+    assert actual.stderr.count("<ran>") == 4, str(actual)
+
+
+def test_a_call_that_is_never_made_writes_nothing_in_an_installed_folder(tmp_path):
+    source = """
+        @task
+        def act(member):
+            Path(os.environ["PYTHONUSERBASE"], "share", str(member)).touch()
+        @task
+        def score(member):
+            time.sleep(0.15)
+            return member
+        skip = set()
+        for member in range(12):
+            if member not in skip:
+                act(member)
+            if score(member) % 3 == 0:
+                skip.update([member + 1, member + 2])
+    """
+    write_files(tmp_path / "work", {SCRIPT: with_imports(textwrap.dedent(source))})
+    (folder := tmp_path / "prefix/share").mkdir(parents=True)
+    settings = {"PYTHONUSERBASE": str(folder.parent), "TESSEL_SLOTS": "4"}
+    outcome = EMBEDDED.run(tmp_path / "work", env=forced("hasty") | settings)
+    assert outcome.status == 0, str(outcome)
+    assert outcome.report["ahead: attempts"] > 0
+    assert sorted(os.listdir(folder)) == ["0", "3", "6", "9"]
