@@ -178,3 +178,54 @@ def test_the_scripts_later_mode_is_not_replaced_by_a_tasks(cluster, tmp_path):
     outcome = cluster.runner.run(tmp_path)
     assert outcome.status == 1 and "tessel.barrier()" in outcome.stderr, str(outcome)
     assert (tmp_path / "archive").stat().st_mode & 0o777 == 0o700
+
+
+ARRIVING = """
+import os, sys, time
+from pathlib import Path
+from tessel import barrier, task, untracked
+from tessel.intercept.preload import loaded
+
+STARTED = untracked(Path("../started").resolve())
+
+@task
+def hold():
+    while not STARTED.exists():
+        time.sleep(0.01)
+
+@task
+def run(folder):
+    os.mkdir(folder)
+    Path(folder, "history").write_text("output")
+    os.chmod(folder, 0o555)
+    return folder
+
+def await_disk(folder):
+    STARTED.touch()
+    loaded().tessel_view_pause(1)
+    while not os.path.exists(folder) or os.access(folder, os.W_OK):
+        time.sleep(0.01)
+    loaded().tessel_view_pause(-1)
+
+@task
+def add(folder, when):
+    if when == "before":
+        await_disk(os.path.abspath(folder))
+    os.chmod(folder, 0o755)
+    if when == "after":
+        await_disk(os.path.abspath(folder))
+    Path(folder, "notes").write_text("more")
+
+hold()
+add(run("opened"), sys.argv[1])
+barrier()
+print(os.access("opened", os.W_OK), len(os.listdir("opened")))
+"""
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_a_task_opens_a_protected_folder_that_reaches_the_disk_meanwhile(tmp_path, when):
+    write_files(work := tmp_path / "work", {SCRIPT: ARRIVING})
+    runner = Runner((*ORDINARY, sys.executable), {"TESSEL_SLOTS": "3"})
+    outcome = runner.run(work, args=[when])
+    assert outcome.stdout == "True 2\n", str(outcome)

@@ -5,6 +5,8 @@
  */
 #include "view.h"
 
+#include "table.h"
+
 enum { MODE_SET = 'm', DENIED = 'd' }; /* Events. */
 
 /* For the worker too. */
@@ -25,6 +27,21 @@ bool show_mode(struct stat *status) {
     return true;
 }
 
+/* A task may be given an earlier one's protected folder, which then reaches the disk while it runs.
+ * The mode that it sets must hold for both. */
+static void open_given_folder(const Place *place, mode_t mode) {
+    struct stat own;
+    if (place->flags & GIVEN && status_of(place->private, &own) && mode & ~own.st_mode & S_IWUSR)
+        KERNEL(fchmodat, AT_FDCWD, place->private, (own.st_mode & 07777) | S_IWUSR);
+}
+
+static bool has_opened_given_folder(const char *name, int how) {
+    char text[PATH_MAX + 1] = {MODE_SET};
+    strncpy(text + 1, name, PATH_MAX - 1);
+    const Entry *set = flags_of(name) & GIVEN ? find_entry(text) : NULL;
+    return set && !(how & ~(set->size >> 6));
+}
+
 static int note_mode(const Place *place, mode_t mode) {
     if (place->side == OUTSIDE || place->flags & DECLARED || !S_ISDIR(place->status.st_mode))
         return FOR_KERNEL;
@@ -38,6 +55,7 @@ static int note_mode(const Place *place, mode_t mode) {
     if (place->side == PRIVATE)
         return FOR_KERNEL;
     tessel_view_show_mode(place->name, mode);
+    open_given_folder(place, mode);
     /* Nothing else can let the task into it. */
     return mode & ~place->status.st_mode & (S_IRUSR | S_IXUSR) ? FOR_KERNEL : 0;
 }
@@ -69,6 +87,8 @@ int judge_access(const char *name, int how, int result) {
     int error = errno;
     if (has_state(HAS_MODES) && status_of(name, &status) && show_mode(&status))
         return !geteuid() || !(how & ~(status.st_mode >> 6)) ? 0 : fail(EACCES);
+    if (result < 0 && error == EACCES && is_viewing() && has_opened_given_folder(name, how))
+        return 0;
     errno = error;
     return note_denial(name, how, result);
 }
