@@ -48,7 +48,7 @@ class Chunked(np.ndarray):
         return {}
 
 
-@pytest.mark.parametrize("kind", [object, xr.Variable])
+@pytest.mark.parametrize("kind", ["object", "variable", "variable-being-made"])
 def test_an_object_at_a_freed_variables_address_is_left_alone(kind, monkeypatch):
     def chunked():
         variable = xr.Variable("x", [1.0])
@@ -59,8 +59,10 @@ def test_an_object_at_a_freed_variables_address_is_left_alone(kind, monkeypatch)
     monkeypatch.setattr("tessel.objects.sharing.forms._Watch.install", lambda *_: None)
     forms, read = Forms(None, None), chunked()
     forms.note_call(1, type("Site", (), {"function": chunked}), [read], 0)
-    later = chunked() if kind is xr.Variable else object()
+    makers = {"object": object, "variable": chunked}
+    later = makers.get(kind, lambda: object.__new__(xr.Variable))()
     forms._latest[id(later)] = forms._latest.pop(id(read))
+    del read
     assert not hooks.catch_up_forms([later])
     assert not forms._latest
 

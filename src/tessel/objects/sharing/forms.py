@@ -46,7 +46,7 @@ class _Reading:
         if type(self.mark) is not list:
             return True
         return type(value) is self.cls and all(
-            mark == id(part) if type(mark) is int else mark() is part
+            mark == id(part) if type(mark) is int else mark() is part is not None
             for mark, part in zip(self.mark, _parts_of(value), strict=True)
         )
 
