@@ -46,15 +46,30 @@ another process, and an operation must be judged once, from one status.
 
 **Start-up** is three processes that import side by side, NumPy included. It was not changed.
 
+## Calls that the cases do not have
+
+The steps were tuned on seven cases. Thirty other kinds of call were then counted, in one script with pandas, xarray and Matplotlib loaded. A call with
+scalars had 34 frames there, a third of them the gate's, for the helper that made it. These are the dearest, and the next to mend.
+
+| The call has | Frames | Cause |
+| --- | --- | --- |
+| A dataclass, an array, a `Path`, or a global array or dict | 55 to 85 | Only atoms, flat containers and versions are encoded the light way |
+| A new dict, array, view or dataclass | 85 to 130 | Each is kept, sampled and buried, in case a result holds a copy |
+| A log file | 70; it was 87 | The open file is looked at for each call |
+| A dataset | 620 | It is encoded again, and its index is sampled by a second encoding |
+| A new `Generator` | 950 | Its three objects are each sampled by an encoding, several times |
+| A small frame with a text column | 1,900; it was 2,400 | As for a dataset, with more parts |
+
 ## The budget
 
 `tests/test_call_budget.py` counts, for six cases, the frames to submit, to retire and in a worker, the system calls, and the looks at libraries.
-It has no clock. Three things made the first counts vary with the load, and each has a rule.
+It has no clock. Four things made the first counts vary with the load, and each has a rule.
 
 | Cause | Rule |
 | --- | --- |
 | The threads that send and receive run once for a batch, and batches shrink when the script is slow | The main thread is counted apart, and the standard library's frames not at all |
-| Some of a worker's and the retirer's frames are for a unit or a message | A function counts only if one task in four has it. A stage is not judged if its batches had under 20 tasks |
+| The main thread too works once for each batch, as it hears of dropped versions. That failed one of 60 runs at a load of 150 | Nothing below those functions is counted |
+| Some of a worker's and the retirer's frames are for a unit or a message | A function counts only if two tasks in five have it. A stage is not judged if its batches had under 20 tasks |
 | The script slept at each mark while it was measured | It waits for an answer on a pipe |
 
 So a busy machine may skip the judgement of the retirer and the workers, and never that of the call. The master is not counted here: its frames doubled under load.
