@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -115,8 +116,7 @@ def test_a_machine_that_slurm_has_yet_to_miss_is_left_out(slurm, tmp_path, is_up
     job = run("sbatch", "--parsable", *shape, f"--chdir={tmp_path}", tmp_path / "job.sh")
     try:
         wait_until((tmp_path / "begun").exists, "the job")
-        [daemon] = [p for p in psutil.Process().children() if p.cmdline()[-1:] == ["c3"]]
-        daemon.kill()
+        psutil.Process(int(Path(os.environ["SLURM_CONF"]).with_name("c3.pid").read_text())).kill()
         (tmp_path / "lost").touch()
         wait_until((tmp_path / "ended").exists, "the job's end")
     finally:
