@@ -70,5 +70,9 @@ Now each call of that run gets a new worker, if any task is declared stateless. 
 With four members, FaIR takes 6.5 s where the pool takes 3.1, trials or none. The script's imports take 2.4 s against 1.0, and its exit 1.2 s against 0.4.
 So studies of 25 s cannot come within 1.15 by cheaper trials alone. Dask's twins were not run again; at c57ca8d3 they took about 1.2 times the pool.
 
+`xarray_lazy` gave no result within 125 s in the three measured runs, and I did not establish why. That code still had a crash which the study met twice
+elsewhere: a new variable at a freed one's address passed for it, since a dead weak reference and a missing attribute are both None. With that mended,
+one run on four crowded cores took 53 s, and 57 declared, for the pool's 44.
+
 Still open: climlab models that share one unchanging dict run one at a time. Legs that the script waits for, or that a scout began, inherit nothing. The script
 looks only 128 large tickets ahead, which bounds the trials that run at once. A dataset with chunks is not known again by a resume if the script rewrites its file, since Dask names it by the file's time.
