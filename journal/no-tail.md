@@ -16,6 +16,10 @@ and results wait for it. Since members take turns, the first ends only with the 
 | Files' times that are all older than an earlier task's enter the timeline as one stretch (`paths/dates.py`) | It was 13 µs, a third of the script's last seconds |
 | A run that has not failed does not scan its replaced versions as it ends | It was 2 µs |
 
+On 398 machines, with all of those, three million calls still had a tail of 32 s. Script and master were each about half busy, and a third of the script's samples
+were in decoding messages. Two changes followed, whose gain has not been measured: a master that has filled a message of reports goes on at once, where it
+waited for the script's answer or a tick; and a run's inputs travel in one list, not in one for each task, which the garbage collector had to track.
+
 The prototype took routine reports out of the queue ahead of the earlier tasks' checks. It could so compare with the mode that a taken-back
 attempt had left. It also kept at most 1,024 routines for good, and learned each only after its batch, which is useless for a path for each member.
 Now nothing is remembered between batches: the first report of its kind gets the full check, and its repeats follow it.

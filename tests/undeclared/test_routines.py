@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from tessel.protocol.script import Repeats, Report
 from tests.support.scripts import ORACLE, assert_same, write_files
 
 COUNTING_MASTER = """
@@ -98,3 +99,12 @@ def test_skipped_steps_retire_in_runs_too(cluster, tmp_path, case):
     expected = ORACLE.run(tmp_path / "plain", args=[os.devnull, case])
     assert (actual.status, actual.stdout) == (0, expected.stdout), str(actual)
     assert (tmp_path / "site/runs").read_text()
+
+
+def test_a_run_unfolds_into_each_tasks_own_report():
+    def report(ticket, floor, inputs):
+        return Report(ticket, 1, 2, False, b"alike", "", 5, floor, inputs)
+
+    run = report(10, 3, (7,))
+    run.repeats = Repeats([10, 14, 18], [3, 3, 9], [7, -1, 11, 15], [1, 0, 3])
+    assert run.unfolded() == [report(10, 3, (7,)), report(14, 3, ()), report(18, 9, (-1, 11, 15))]

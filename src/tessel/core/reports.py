@@ -6,7 +6,7 @@ A resumed run has none at hand at first, and fetches one of each sort.
 """
 
 import heapq
-from itertools import groupby, repeat
+from itertools import chain, groupby, repeat
 
 from tessel.core.columns import gather, spans
 from tessel.core.graph import Graph
@@ -61,8 +61,9 @@ class PlainReports:
                 # The first goes alone, for the full check. The second stands for the rest.
                 reports += self._each(rows[described : start + 2], texts[described : start + 2])
                 own, described = rows[start + 1 : end], end
-                inputs = spans(graph.edges.version, tasks.edges, own)
-                reports[-1].repeats = Repeats(gather(tasks.ticket, own), self._floors(own), inputs)
+                read = spans(graph.edges.version, tasks.edges, own)
+                inputs = list(chain.from_iterable(read)), list(map(len, read))
+                reports[-1].repeats = Repeats(gather(tasks.ticket, own), self._floors(own), *inputs)
         return reports + self._each(rows[described:], texts[described:])
 
     def _floors(self, rows: list[int]) -> list[int]:
