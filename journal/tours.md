@@ -61,6 +61,10 @@ The prototype's full-size run on paper lost 130 s to late steps, and that was on
 about 2 steps for the end, and as many again for a death in it. Its legs were held for up to 120 s, which such a death lost too. The rewrite was not
 run on paper at 800 nodes, so it is not shown that these were all.
 
+On 398 machines, with three deaths, 90% of them had run their last step by 651 s, and the last by 676 s. Six were later than 660 s. One of those was a sick node that ran
+about ten steps at a time. The others had one or two chains each, and one of them had already fallen idle, so its chain had been moved to it. That these chains
+came from the sick node is a guess: the master learns that a chain is behind only from its node's legs.
+
 ## Wrong guesses, and what failed
 
 - *A growing chain can always go first.* Once the script had ended, a member that had fallen behind was dealt whole, and starved behind
