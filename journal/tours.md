@@ -61,6 +61,10 @@ The prototype's full-size run on paper lost 130 s to late steps, and that was on
 about 2 steps for the end, and as many again for a death in it. Its legs were held for up to 120 s, which such a death lost too. The rewrite was not
 run on paper at 800 nodes, so it is not shown that these were all.
 
+On 398 machines, with three deaths, 90% of them had run their last step by 651 s, and the last by 676 s. Six were later than 660 s. One of those was a sick node that ran
+about ten steps at a time. The others had one or two chains each, and one of them had already fallen idle, so its chain had been moved to it. That these chains
+came from the sick node is a guess: the master learns that a chain is behind only from its node's legs.
+
 ## Wrong guesses, and what failed
 
 - *A growing chain can always go first.* Once the script had ended, a member that had fallen behind was dealt whole, and starved behind
@@ -77,5 +81,6 @@ run on paper at 800 nodes, so it is not shown that these were all.
 - A node that is cut off alone has its chains dealt again at once, so its offers are mostly declined, and its last leg runs twice.
 - Jobs on Slurm's leases, lines that run in order, and models that start from residue do not tour.
 - A state of over 16 kB for each second of its step is not stored if it is used up within a leg, as in a fused unit. If a trusted line then has to run again, lineage remakes it, which stops a job whose steps draw unseeded numbers. Smaller states of steps from 1 s up are stored for that reason, as they were before. The figures above were taken before that.
+- After a death, the warning that a call may have had an outside effect twice can name other lines of its leg too.
 - `tessel cost` charges nothing for the turns that a death has lost.
 - The master's profile is flat. In the ramp: fingerprints 14%, the rest of submitting 15%, dealing 15%. At three million calls, evicting the graph's pages takes 9%, besides the faults that follow.
