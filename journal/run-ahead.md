@@ -47,11 +47,18 @@ runtime, and `runtime.py` lists the few things that it changes there.
 
 ## Figures
 
-`python -m bench.loops`, 32 slots, one run each, five at a time on six cores each of an idle machine. Output and files were right in all that ended.
+[`bench/loops`](../bench/loops/README.md) has each script's share, and the method. The targets were not met.
 
-| flood | runoff | tracer | aquifer | overturning | snow | larval | lake | warming | glacier, surge, estuary, soil |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 0.79 | 0.81 | 0.79 | 0.73 | 0.73 | 0.72 | 0.70 | 0.69 | 0.62 | under 0.55 |
+| | Target | Measured |
+| --- | --- | --- |
+| The 13 scripts: median | 0.82 | 0.74, from about 0.03 |
+| Those at 0.75 or more | 13 | 5. The worst is 0.58. |
+| With four times the members: median | 0.90 | 0.91 of the 11 that were run; 0.89 if the other two count as misses |
+| 256 slots | 0.80 | 0.75 with no finishers, and under 0.48 with one for each member |
+| Scripts that never wait | under 2% | 5% for 50,000 trivial calls (2.57 s to 2.70, medians of six), 4% for plain Python (3.13 to 3.27, of five), 3% for generations that fill the slots (10.32 to 10.67, of three) |
+
+Most of the shapes, on runs of only 10 to 16 s, reached 0.67 to 0.82 once each. `years` got 0.43 and then under 0.40, and `cycles` under 0.33
+on four cores. Neither was traced to the end. The changes were not timed one by one.
 
 ## What failed, and wrong guesses
 
@@ -66,10 +73,19 @@ runtime, and `runtime.py` lists the few things that it changes there.
 - **Restarting whenever a line's record changed** forked hundreds of finishers again. It now happens at 4, 16 and 64 wasted attempts.
 - **A slow spine is not a wrong one.** On a crowded machine, blaming each call that no scout had made turned good loops into chains.
 - A call also tells its task the size of the file that it overwrites, which no scout can know. The master now accepts a larger one.
+- **A progress bar has a thread.** Refusing to fork beside any thread left such loops serial. A library's daemon thread is now allowed.
 - Two scouts hung: one was forked while another thread held a lock that was not on the list, and one took reports with its file hooks on.
 
 ## What stands in the way
 
-- **The drain.** A perfect scout that starts members in program order gets 0.88 on these scripts (computed), and start-up takes 0.8 to 2.2 s of 25.
-- **The script's own lines.** `surge_program` and `estuary_shell` spend their time starting programs, one after another.
-- **A lazy import** in the first turn changes every task's kind, and so voids the first wave: 2.1 s in `larval_drift`, 2.5 s in `warming_scenarios`.
+- **The drain.** A perfect scout that starts members in program order gets 0.88 on these scripts (computed). The script's start and imports
+  take another 0.8 to 2.2 s of 25. Starting long members first would give 0.96 (computed), but needs their durations.
+- **The script's own lines.** `surge_program` spends its time starting programs and recording them, one after another. `estuary_shell`
+  and `snow_named` look the same, but were not profiled.
+- **A lazy import** in the first turn changes every task's kind, and so voids the first wave: 2.1 s in `larval_drift`, and 2.5 s in
+  `warming_scenarios`. A finisher that has ended early could go on as the spine, with the imports made. Not tried.
+- **One spine forks all finishers**, at 13 ms a turn in `tracer_retry` and 20 ms with pandas and SciPy loaded. That feeds 256 slots only if
+  members last 3 to 5 s. Spines that each fork for every n-th turn would divide it. A finisher could also end at its turn's last wait,
+  and is often forked from a script that has yet to run its code once.
+- **A wait with no clause around it**, in a `lambda` or a comprehension, cannot be left. So the spine starts only after the first call,
+  whose values it carries. A scout could rewrite the code's exception table. Not tried.
