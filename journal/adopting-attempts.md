@@ -56,10 +56,14 @@ in all, because scouts asked for values before the nodes had said what they hold
 
 ## Promises
 
-An adopted call still cost a round trip, two thread switches and a turn of the master's: about 60% of a turn that prints a number.
+An adopted call still cost a round trip, two thread switches and a turn of the master's: about half of a turn that prints a number.
 The master now sends the script a chain of the calls that it expects, with their results. The script compares kind, line, argument bytes and inputs,
 and settles the call itself, through the same code that takes the master's messages. The master decides all else beforehand, and promises only attempts
 with nothing left to check: no undeclared files, no failure, no trial. It may not abandon one until it has seen a call that was not kept.
+
+On a crowded machine, in single runs of `bench/adoption/turns.py`, a turn that prints a number went from 1.4 ms to 0.7, and one with files from 11.8 to 7.3.
+The aims were 0.2 and 1. What is left for a number is spread thin: the call itself, following the loop twice, the turn of printing, and a read of the undo log
+at each settling. With files, describing the call and publishing its output take nearly all, and no promise touches those.
 
 Settling on the script's own thread met two places that try a reentrant lock to learn whether anyone is in a step. On that thread they succeed. That was found by reading, and no test drew it.
 
