@@ -3,11 +3,15 @@
 Each entry has one decision, as it stood when it was made. Modules may have moved since, and an unmarked entry may be out of date too.
 [Architecture](../docs/architecture.md) describes the present.
 
-[bugs/](bugs/) has an entry for each bug. Most of those about resumes are **superseded** by [one rule for resumes](one-rule-for-resumes.md).
+[attempts/](attempts/) has the patches of designs that lost. [bugs/](bugs/) has an entry for each bug. Most of those about resumes are **superseded** by [one rule for resumes](one-rule-for-resumes.md).
 [Known issues](../docs/known-issues.md) says which bugs are open, whatever an entry's title says.
 
 ## Design and measurements
 
+- [Where the time goes: the baseline, at `c57ca8d3`](where-the-time-goes/0-baseline.md)
+- [Where the time goes: members on nodes, and bounded commits](where-the-time-goes/1-members-on-nodes.md)
+- [The path of a call, and a budget for it](the-path-of-a-call.md)
+- [Three million calls: memory, the window, and a resume](three-million-resumed.md)
 - [What a call costs the script](call-cost.md)
 - [What the general rules cost together](cost-of-the-general-rules.md)
 - [What the fixes of lost data cost](cost-of-failing-safe.md)
@@ -17,12 +21,24 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Release 0.1.0 against the final code](measurements.md)
 - [Realistic ensembles, and their share of achievable speed](realistic-ensembles.md)
 - [One task and its sync](round-trip.md)
-- [Run-ahead: designed, and not built](run-ahead.md)
 - [Three million realistic tasks on 51,200 slots](three-million-realistic-tasks.md)
 - [Two terabytes on real machines](two-terabytes.md)
 
+## Run-ahead
+
+- [Run-ahead: a fork for each turn](run-ahead.md)
+- [Run-ahead: the master's side](adopting-attempts.md)
+- [The scouts' jail](the-scouts-jail.md)
+- [What a speculative attempt may do, and what is checked](what-an-attempt-may-trust.md)
+- [The gate for run-ahead](the-gate-for-run-ahead.md)
+
 ## Scheduling
 
+- [The master pays for a member, not for a step](tours.md)
+- [No tail after the last step](no-tail.md)
+- [Commits never starve](commits-never-starve.md)
+- [A master connects to the nodes that it needs](few-sessions.md)
+- [Trials off the critical path](trials-off-the-critical-path.md)
 - [One unit for many workers](bundles.md)
 - [Crews: coupled tasks without the master](crews.md)
 - [Which readers share a unit](fusing.md)
@@ -56,6 +72,10 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Clusters and failures
 
+- [One budget of memory for a node](crowded-nodes.md)
+- [A busy member is not a dead one](busy-is-not-dead.md)
+- [A task's first outside effect waits for a permit](permits.md)
+- [A site's etcd fills](a-sites-etcd-fills.md)
 - [One process for each account](accounts.md)
 - [Attempts that outlive their master](adoption.md)
 - [Four assumptions about etcd, NFS and Lustre that did not hold](etcd-releases-and-shared-file-systems.md)
@@ -98,6 +118,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Files
 
+- [Renames that do not wait](renames-that-do-not-wait.md)
 - [Files' times on NFS and Lustre](clocks.md)
 - [Files that appear during the run](files-during-the-run.md)
 - [Where a task finds its files](files-private-paths.md): **superseded** by [the view](files-view.md)
@@ -121,6 +142,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Output and tools
 
+- [`tessel why` blames Tessel when it is Tessel](blaming-our-own.md)
 - [Tasks' text waits for its reader](back-pressure.md)
 - [A background program that prints](background-output.md)
 - [A check that goes by outcome](check-by-outcome.md)
@@ -135,6 +157,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Tests and releases
 
+- [A gate that is quick and steady](a-quick-and-steady-gate.md)
 - [The simulator's excuses](simulators-excuses.md)
 - [Attempts to break the rules of 0.4.0](attempts-to-break-the-rules.md)
 - [The black-box suite](black-box-suite.md)
@@ -152,6 +175,9 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Values, code and the state of a process
 
+- [Looking at libraries' containers at each call](looking-at-libraries.md)
+- [Large values that have not changed](large-unchanged-values.md)
+- [What a late import saw of the environment](what-an-import-saw.md)
 - [Noticing that a task changed what it may only read](checking-read-arguments.md)
 - [The collector, and the script's other threads](collector-and-threads.md)
 - [Copies that a task gets](copies-in-a-task.md)
