@@ -61,7 +61,14 @@ The master now sends the script a chain of the calls that it expects, with their
 and settles the call itself, through the same code that takes the master's messages. The master decides all else beforehand, and promises only attempts
 with nothing left to check: no undeclared files, no failure, no trial. It may not abandon one until it has seen a call that was not kept.
 
-On a crowded machine, in single runs of `bench/adoption/turns.py`, a turn that prints a number went from 1.4 ms to 0.7, and one with files from 11.8 to 7.3.
+`python -m bench.adoption` on an idle 32-core machine, in ms of wall time a turn. One commit, with promises and without, three runs of each in turn:
+
+| Turn | Without | With | Calls promised | Plain Python |
+| --- | --- | --- | --- | --- |
+| Print a number | 1.76, 1.61, 1.74 | 1.05, 0.84, 1.00 | 83 to 88% | 0.12 |
+| Write a namelist, and read 20 KB of output | 9.8, 7.2, 8.3 | 8.2, 7.1, 8.7 | 99.9% | 0.37 |
+
+So **with files they gain nothing that can be measured**, though single runs on a crowded machine had suggested 11.8 against 7.3. Why some numbers were not promised was not traced.
 The aims were 0.2 and 1. What is left for a number is spread thin: the call itself, following the loop twice, the turn of printing, and a read of the undo log
 at each settling. With files, describing the call and publishing its output take nearly all, and no promise touches those.
 
