@@ -118,7 +118,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Files
 
-- [Renames that do not wait](renames-that-do-not-wait.md)
+- [Renames that do not wait: built, and taken out](renames-that-do-not-wait.md)
 - [Files' times on NFS and Lustre](clocks.md)
 - [Files that appear during the run](files-during-the-run.md)
 - [Where a task finds its files](files-private-paths.md): **superseded** by [the view](files-view.md)

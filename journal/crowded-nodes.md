@@ -86,6 +86,11 @@ import finds what the task's would have. The prototype took eight libraries, fro
 
 What is left: a library that sets a variable between the job's first call and that task's first. Imports lower in the script have always had that gap.
 
+**It was taken out again,** and is kept as [a patch](attempts/task-imports.patch). A second, model-run reading broke it in minutes: the pattern took
+`os.environ[NAMES[1]] = "1"` for a read, so SciPy loaded without its variable, and the answer was silently wrong. An earlier task also saw SciPy's filters of warnings.
+A better pattern would still let a guess about source text choose the answer. The gain was 17 to 20 s against 9, on 16 slots. To keep it, the template must
+record what each import saw, as [a task's import does](what-an-import-saw.md), and a call that would have seen anything else must get a worker without it.
+
 ## Retries with more room
 
 A task that the kernel has ended takes twice the cores each time, and for a while so does its function on that node (`core/crowding.py`). Before, 48 members that fit four at a

@@ -1,4 +1,19 @@
-# Renames that do not wait
+# Renames that do not wait: built, and taken out
+
+**The script still waits.** What follows is kept as [a patch](attempts/deferred-renames.patch). It was ten times faster, but a second, model-run reading found five scripts that
+were right with the wait and not without it:
+
+| After the rename, the script | Without the wait |
+| --- | --- |
+| Commits a row to an open SQLite database, and the third rename fails | Later members stay recorded as done. |
+| Sets a flag in an `np.memmap`, or writes an untracked marker, and the third task raises | The same, in both scripts. |
+| Appends to a log that one task has written undeclared | The run stops. |
+| Writes to an open untracked log that tasks also write | Its lines are in another order, with status 0. |
+
+The wrong guess was that the undo log takes back all that follows. Scripts lean on the wait as a sync, for anything. `tests/pending/cases/effects.txt` now has three of those.
+Scouts get past the wait without removing it, so a next try should drop it only inside them, or make every such later effect wait.
+
+## The attempt
 
 **Problem.** The script waited for each rename, copy or removal of a task's output. A loop that archives each member's files ran one
 member at a time, and that is how run scripts for compiled models are written. Scouts get past the wait, but only where there are scouts.

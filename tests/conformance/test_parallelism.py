@@ -23,20 +23,6 @@ def meet(n):
 """
 
 SCRIPTS = {
-    "outputs-that-are-renamed-copied-and-removed": """
-        @task
-        def run(n, settings: ReadFile, history: WriteFile, restart: WriteFile):
-            meet(n)
-            Path(history).write_text(str(n)), Path(restart).write_text(str(n))
-        os.mkdir("archive")
-        for n in range(2):
-            Path("settings").write_text(str(n))
-            os.makedirs(f"archive/{n}", exist_ok=True)
-            run(n, "settings", "history", "restart")
-            shutil.copy("restart", f"archive/{n}")
-            os.replace("history", f"history{n}")
-            os.remove("restart")
-    """,
     "after-a-setting-is-taken-on": """
         @task
         def run(n):

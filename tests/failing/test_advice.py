@@ -117,20 +117,12 @@ WAITS = {
         """
         for m in MEMBERS:
             write(m, "out.npy")
-            try:
-                os.rename("out.npy", f"m{m}.npy")  # here
-            except FileNotFoundError:
-                pass
+            os.rename("out.npy", f"m{m}.npy")  # here
         """,
         """
         for m in MEMBERS: write(m, f"m{m}.tmp.npy")
         submitted()
         for m in MEMBERS: os.rename(f"m{m}.tmp.npy", f"m{m}.npy")
-        """,
-        """
-        for m in MEMBERS:
-            write(m, "out.npy")
-            os.rename("out.npy", f"m{m}.npy")
         """,
     ),
     "called-by-a-library": (

@@ -138,31 +138,28 @@ def test_a_workers_size_counts_its_programs_and_no_page_twice(family):
     assert all(100 * MB < size < 130 * MB for size in found), found
 
 
-PRELOADING = """
-    import os, sys
-    import tessel
-    {before}
+LATE_VARIABLE = """
+    import os
+    from tessel import sync, task
 
-    @tessel.task
-    def loaded():
-        return "pandas" in getattr(sys, "modules")
+    NAMES = ["SCIPY_ARRAY_API"]
 
-    @tessel.task
-    def mean():
-        {body}
-        return float(pandas.Series([1, 2]).mean())
+    @task
+    def first():
+        return 1
 
-    print(tessel.sync(loaded()), file=sys.stderr)
-    print(mean())
+    @task
+    def look():
+        from scipy._lib import _array_api
+        return str(_array_api.SCIPY_ARRAY_API)
+
+    print(sync(first()))
+    os.environ[NAMES[0]] = "1"
+    print(sync(look()))
 """
 
 
-@pytest.mark.parametrize(
-    ("before", "body", "is_loaded"),
-    [("", "import pandas", True), ("os.environ['LEVEL'] = '1'", "import pandas", False)],
-)
-def test_the_template_loads_what_a_task_imports(before, body, is_loaded, tmp_path):
-    files = {SCRIPT: PRELOADING.format(before=before, body=body)}
-    expected, actual = run_with_oracle(EMBEDDED, tmp_path, files)
+def test_the_template_leaves_a_tasks_import_to_the_task(cluster, tmp_path):
+    expected, actual = run_with_oracle(cluster.runner, tmp_path, {SCRIPT: LATE_VARIABLE})
+    assert expected.stdout == "1\n1\n"
     assert_same(expected, actual)
-    assert str(is_loaded) in actual.stderr.splitlines()

@@ -120,11 +120,7 @@ class Files:
         )
         self.temporaries = Temporaries(link, disk)
         looks = Looks(link, disk, snapshots, past, written, hints, self.temporaries)
-        self.open_files, self.saw_deferred, self._hints = (
-            looks.open_files,
-            looks.saw_deferred,
-            hints,
-        )
+        self.open_files = looks.open_files
         self._twins = twins = Twins(link, table, disk, past)
         writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites, twins)
         self._gifts = gifts = Gifts(link, past, sites, Order(past, publisher.dates))
@@ -330,10 +326,6 @@ class Files:
         if freed := self._scratch.free(settled):
             self._freed += freed
             self._checked = False
-
-    @property
-    def has_undeclared_writers(self) -> bool:
-        return self._hints.has_writers
 
     @property
     def is_refused(self) -> bool:

@@ -120,7 +120,6 @@ class Looks:
         self._began = WeakKeyDictionary[threading.Thread, int]()  # The next ticket, at its start.
         self._sought: set[str] = set()  # By threads, while tasks were unsettled.
         self.signals: set[str] = set()  #: The running task's files that threads have been shown.
-        self._deferred = 0  # See `saw_deferred`.
         self._sweep_at, self._started_ns = _FIRST_SWEEP, time.time_ns()
 
     def before(self, how: How, path: str, *, may_wait: bool = True) -> bool:
@@ -130,12 +129,7 @@ class Looks:
             is_file = (status := sights.status_of(path)) is not None and S_ISREG(status.st_mode)
             how = How.WRITE if status and _is_small_file(status) else How.READ
             is_unkept = is_file and how is How.READ
-        if (caller := _find_caller(how)) is None:
-            return False
-        is_owed = self._deferred >= self._link.settled and may_wait
-        if is_owed and self._may_be_tasks(caller[0], path) and _may_wait():
-            self._link.wait(self._deferred)
-        if is_untracked(path):
+        if (caller := _find_caller(how)) is None or is_untracked(path):
             return False
         how, look = caller
         for step in (
@@ -195,21 +189,6 @@ class Looks:
             if how is How.WRITE and may_wait and sights.status_of(folder) is None:
                 self._note(How.TEST, folder, look)  # It will fail for want of that.
         return self._lines.get(line) is _Line.WAITS
-
-    def saw_deferred(self) -> None:
-        """The last call renames, copies or removes a task's output, and the script has not waited.
-
-        It may go on to that task's undeclared files, such as a log. It then waits after all.
-        """
-        self._deferred = self._link.next_ticket - 1
-
-    def _may_be_tasks(self, how: How, path: str) -> bool:
-        """All may, but for declared inputs, new paths, and folders that are only asked about."""
-        if path in self._snapshots.known or how is How.AWAIT:
-            return False
-        if (status := sights.status_of(path)) is None:
-            return how is not How.WRITE
-        return not (S_ISDIR(status.st_mode) and how in (How.TEST, How.ASK, How.WRITE))
 
     def is_sought(self, path: str) -> bool:
         """Whether a thread of the script has looked for a file."""

@@ -1,8 +1,7 @@
-"""The script's operations on pending paths are *lifted*: each runs as a task.
+"""The script's operations on pending paths are *lifted*: each runs as a task, which it waits for.
 
-The path then stays a chain of versions, so a resume and `--reuse` find each step as it was. The
-script does not wait for a rename, a copy or a removal whose result it can tell, and waits for the
-others. What is not lifted syncs its paths, and is done on the disk.
+The path then stays a chain of versions, so a resume and `--reuse` find each step as it was. What is
+not lifted syncs its paths, and is done on the disk.
 
 paths       renaming, removing, copying and writing pending paths, by `path_table`
 path_plans  what such an operation declares

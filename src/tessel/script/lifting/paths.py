@@ -6,7 +6,6 @@ result and its errors are the function's own. See `path_plans` for what it decla
 
 import functools
 import os
-import sys
 import weakref
 from types import FrameType, MethodType
 from typing import TYPE_CHECKING, Any
@@ -33,7 +32,6 @@ from tessel.script.lifting.path_table import ROWS, STARTERS, WITH_TARGET, Deed, 
 from tessel.script.lifting.programs import plan_program
 from tessel.script.tasks import Options, Task
 from tessel.trees.tree import READ, WRITE
-from tessel.usercode.gating import loader
 from tessel.values.errors import CannotTravel
 from tessel.values.nodes import ATOMS
 
@@ -46,7 +44,6 @@ WAIT: Any = object()
 _TRUE_OF = {"exists": FILE | FOLDER, "lexists": FILE | FOLDER | LINK}
 _TRUE_OF |= {"isfile": FILE, "is_file": FILE, "isdir": FOLDER, "is_dir": FOLDER}
 _TRUE_OF |= {"islink": LINK, "is_symlink": LINK}
-_DEFERRED = Deed.REMOVE, *WITH_TARGET
 _PUT = f"{operations.__name__}:put"
 _TEXT_OPTIONS = "encoding", "errors", "newline"
 
@@ -118,21 +115,7 @@ class PathLifter:
             return WAIT
         if not plan.uses:
             return None
-        if row.deed in _DEFERRED and plan.result is not FROM_TASK and self._may_defer():
-            return self._defer(plan, row.name, args, kwargs, frame)
         return self._run(plan, row.name, args, kwargs, frame)
-
-    def _may_defer(self) -> bool:
-        """Should the operation fail, a notebook's later lines stay done, and so do a handler's."""
-        can_go_back = loader.has_script and sys.exception() is None
-        return can_go_back and not self._files.has_undeclared_writers
-
-    def _defer(self, plan: Plan, name: str, args: Any, kwargs: Any, frame: FrameType) -> Any:
-        """Go on at once. An error then comes as a task's does, and later changes go back."""
-        if self._submit(plan, name, args, kwargs, frame) is WAIT:
-            return WAIT
-        self._files.saw_deferred()
-        return plan.result
 
     def _open(self, place: Place, path: Any, row: Row, options: Any, frame: FrameType) -> Any:
         mode = options.pop("mode", "r")
@@ -163,7 +146,7 @@ class PathLifter:
     def _run(self, plan: Plan, name: str, args: Any, kwargs: Any, frame: FrameType | None) -> Any:
         if (done := self._submit(plan, name, args, kwargs, frame)) is WAIT:
             return WAIT
-        result = value_of(done)
+        result = value_of(done)  # Line by line, nothing after an operation that fails is done.
         return result if plan.result is FROM_TASK else plan.result
 
     def _submit(
