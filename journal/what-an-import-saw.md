@@ -28,6 +28,10 @@ Wrong guesses on the way:
 - The digest of a listing differed between all workers. Two of Open MPI's variables name each worker's own folder.
 - The log of touches takes no read twice, so an import's read was lost if the task had made the same. It is now told apart by the import locks.
 - At first only withheld calls reported sightings. A later import could then pass for the first, which is the second row's fault again.
+- When one call is stale, the later ones are judged at once, by a forecast. It followed the variables that those calls set, but not their
+  imports. So while the first importer had yet to retire, each later importer was judged as the first, and a right sighting looked void.
+  Under `--reuse`, done calls ran again, depending on which worker had run them. The forecast now follows first imports too. It only
+  starts second runs early: each call is still judged as it retires.
 
 Loading an extension module decoded both environments twice, to see whether it had set anything. That was 25 of 244 samples of importing
 FaIR and xarray. The raw entries are now compared first.

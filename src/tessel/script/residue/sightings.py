@@ -17,6 +17,11 @@ class Sightings:
         #: By module: the digest of its first, and what earlier calls had left by then.
         self._first: dict[str, tuple[int, Settings]] = {}
 
+    def copy(self) -> "Sightings":
+        other = Sightings(self._set_by_calls)
+        other._first = self._first.copy()
+        return other
+
     def retire(self, touches: Touches, left: Settings) -> None:
         for module, sighting in touches.sightings.items():
             self._first.setdefault(module, (sighting.digest, left))
