@@ -32,6 +32,7 @@ The promise is that a unit is done only on two holders that the heads did not kn
 - **Queueing a unit** only delays its record. It is then in the same state as one whose second copy is slow: it can be squashed or repaired, and its readers
   wait for it. The order of units, revocations and notes in the ledger is still the order in which they entered a batch. A freed extent is erased only once its batch
   has landed, so freeing later is safe. A batch with a revocation takes all that are dead, since a run may stop as soon as that lands.
+  So does any batch while done tasks are being made again. Otherwise a task could be recorded as remade while the ledger still had its old output as live.
 - **The inbox** keeps each node's messages, and its loss, in order. They could always be this late, in a socket's buffer.
 - **An append** carries a count *c* and its holders *H*. A head writes it on condition that the records' count is some *k*, and picks *k* only if no name of *H* lies in the rises
   from *c* to *k*. Rises are never rewritten. They are only forgotten, oldest first, and a forgotten one stands for every node.

@@ -101,7 +101,7 @@ class Checker:
             self._pieces = []
             revoked = [call for call, known in self._done.items() if known in batch.revoked]
             revoked = self._distrusted(revoked)
-            self._remade(batch.units)
+            self._remade(batch.units, set(batch.freed))
             for unit in batch.units:
                 self._recorded(unit)
             for unit in batch.units:  # A batch counts whole or not at all.
@@ -214,13 +214,13 @@ class Checker:
             if program.varies and version not in program.calls:
                 self._accept(names[version], value)
 
-    def _remade(self, units):
+    def _remade(self, units, freed):
         """A version that had no checksum may differ now, if this run lacks its readers."""
         names = self._run.program.names
         again = {names[ticket] for unit in units for _, ticket in unit.revived}
         unchecked = [names[v] for unit in units for _, versions in unit.redone for v in versions]
-        if not again <= self._needed:  # This batch may have revoked a reader.
-            self._find_needed()
+        if not again <= self._needed:  # This batch may have revoked a reader, or freed an output.
+            self._find_needed(freed)
         assert again <= self._needed and (self.redoing or not again), "a done task ran again"
         self._unchecked.update(unchecked)
         for version in unchecked if self.edited else ():
@@ -228,7 +228,7 @@ class Checker:
             for call in self._following(self._readers[version] - again):
                 self._forget(call)
 
-    def _find_needed(self):
+    def _find_needed(self, freed=()):
         """Add the makers of what is wanted and gone, and the readers that must vouch for them."""
         program, names = self._run.program, self._run.program.names
         inputs = {
@@ -239,6 +239,8 @@ class Checker:
         def is_gone(version):
             """One that the script has dropped may go while its extent stays for others."""
             extent, number = self.live.get(self._places.get(version)), program.versions[version]
+            if self._places.get(version) in freed:  # `_freed` judges whether it may be.
+                return True
             is_dropped = number in self._run.dropped and number not in self._run.synced
             return not extent or extent in self.destroyed or (is_dropped and version in shared)
 
