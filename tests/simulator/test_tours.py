@@ -44,13 +44,6 @@ def test_the_promises_hold_while_a_master_is_away_for_long(first, monkeypatch):
     assert any(world.run.master.adoptions.adopted for world in worlds)
 
 
-def test_a_tour_that_outlives_its_lost_leg_is_caught(monkeypatch):
-    monkeypatch.setattr(Commits, "follow", lambda *_: None)
-    with eagerly(), pytest.raises(AssertionError):
-        for seed in range(200):
-            simulate_ensemble(seed, ["cut_from_peers", "full_disk"])
-
-
 class Story:
     """Members of 5 s steps, on three nodes of two cores. The checker judges every step."""
 
@@ -120,6 +113,33 @@ def test_a_state_that_is_used_up_within_a_leg_is_stored_if_that_is_cheap(story, 
     story.finish()
     checksums = story.world.run.master.graph.versions.checksum
     assert all(checksums[2 * task] for task in story.starts) == is_cheap
+
+
+def lose_a_leg(story, monkeypatch):
+    """One is lost as it arrives, while its node goes on from the states that it made."""
+    lost, original = [], Commits.ran
+
+    def ran(self, unit, message):
+        original(self, unit, message)
+        if unit.is_toured and story.world.clock.now > 40 and not lost:
+            lost.append(unit)
+            self.lose(unit)
+
+    monkeypatch.setattr(Commits, "ran", ran)
+    story.begin(12, 10)
+    story.finish()
+    return lost
+
+
+def test_a_tour_goes_with_its_lost_leg(story, monkeypatch):
+    (leg,) = lose_a_leg(story, monkeypatch)
+    assert all(story.starts[task] == 2 for task in leg.tasks)
+
+
+def test_a_tour_that_outlives_its_lost_leg_is_caught(story, monkeypatch):
+    monkeypatch.setattr(Commits, "follow", lambda *_: None)
+    with pytest.raises(AssertionError, match="done before its input"):
+        lose_a_leg(story, monkeypatch)
 
 
 def test_a_death_costs_only_the_nodes_last_leg(story):
