@@ -14,7 +14,7 @@ thinly: no other test function took over 600 s in all.
 
 | Change | Why |
 | --- | --- |
-| `scripts/test` keeps every test, but one case in four of each table (`tests/suites.toml`). That was 5,327 of 7,426. | A case is drawn by a checksum of its name, so nobody chooses, and a new case does not move the others. The list names what is cut, so a new test is in by default. |
+| `scripts/test` keeps every test, but one case in four of each table (`tests/suites.toml`). That was about 5,470 of 7,426. The open bugs' scripts all stay, since some inject faults. | A case is drawn by a checksum of its name, so nobody chooses, and a new case does not move the others. The list names what is cut, so a new test is in by default. |
 | Other Pythons get a fifth of their share, and all unit tests of values: about 450 each, from 1,500. | They were half of the work. |
 | They run before the gate, and not beside it: 24 tests at once, from 40. | Most rare failures were races that need a process to be held up. |
 | Each of pytest's workers has its own `/tmp`, by a mount namespace. | A job watches `/tmp`, so it saw other tests' files. |
