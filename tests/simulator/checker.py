@@ -237,12 +237,16 @@ class Checker:
         }
 
         def is_gone(version):
-            """One that the script has dropped may go while its extent stays for others."""
+            """One that the script has dropped may go while its extent stays for others.
+
+            It may also go in the batch that is landing, if no reader is left. That is judged here,
+            since `_freed` passes over a version that the same batch stores again.
+            """
             extent, number = self.live.get(self._places.get(version)), program.versions[version]
-            if self._places.get(version) in freed:  # `_freed` judges whether it may be.
-                return True
             is_dropped = number in self._run.dropped and number not in self._run.synced
-            return not extent or extent in self.destroyed or (is_dropped and version in shared)
+            is_freed = self._places.get(version) in freed and version not in wanted
+            may_go = version in shared or is_freed
+            return not extent or extent in self.destroyed or (is_dropped and may_go)
 
         def makers(versions):
             return [(version[0], 0) for version in filter(is_gone, versions)]
