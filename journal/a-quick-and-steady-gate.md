@@ -33,3 +33,14 @@ thinly: no other test function took over 600 s in all.
 ## The price
 
 A fault that only one case shows passes the gate three times in four. So `--all` must still be run, and each of its failures is a bug.
+
+## The first runs
+
+| Run | Result |
+| --- | --- |
+| `--all`, beside other work, 37 minutes | 3.11: 8 of 7,662 failed. Two came from renames that did not wait, which [were taken out](renames-that-do-not-wait.md). Two were races in the product, one old and one new; three were faults of tests or of the simulator's checker. One, about [files' times](../docs/known-issues.md#with-no-script), was not traced. |
+| The same, on 3.12 to 3.14 | 36 failed. Those interpreters were reached through a link, so their own libraries counted as the user's. That showed an old `TypeError` in 33, now mended, and a needless wait in two, now listed. The other was the renames'. |
+| CI, with a little other work | 19 minutes, from 29: 100 s to set up, 150 s for the other Pythons, and 15 minutes for the gate. The aim of 15 in all is missed. One test of 5,684 failed. |
+
+That one was `test_the_last_version_before_a_failure_is_waited_for`. Its failing task waits for a later one, and its line had just been given 300 quick calls first.
+So the two could be put in one unit, where the wait never ends. It hung in 6 of 60 runs side by side. With a `timeout`, which gives a task a unit of its own, it hung in none of 120.

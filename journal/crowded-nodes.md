@@ -41,7 +41,7 @@ These are single runs of the prototype, on `c57ca8d3` and three cores.
 | None; the limit is 33 s | 0 of 10 jobs, all three nodes killed within 12 s, in three runs | 10 of 10 in 45, 47 and 47 s; nothing killed; peak 84 to 85% |
 | `--libraries top --jobs 5 --memory 1536 --members 240 --seconds 4`, one run | 100 s; 254 workers killed; peak 229% | 71 s; nothing killed; peak 67% |
 | `--jobs 1 --slots 16 --members 48 --years 2 --grow 150 --peers 0` | 26, 25 and 26 s; 100 to 130 workers killed | 28, 26 and 28 s; nothing killed; peak 85 to 92% |
-| `--libraries inside --jobs 1 --nodes 2 --slots 8 --members 16 --years 2 --seconds 1 --memory 8000 --peers 0` | 17.6, 19.9 and 17.3 s; peak 13% | 8.9, 9.2 and 8.6 s; peak 5% |
+| `--libraries inside --jobs 1 --nodes 2 --slots 8 --members 16 --years 2 --seconds 1 --memory 8000 --peers 0` | 17.6, 19.9 and 17.3 s; peak 13% | 8.9, 9.2 and 8.6 s; peak 5%, with [imports that were taken out again](#imports-in-a-tasks-body) |
 
 The new code had the first forms of tours and of the other work on speed too, so not all of a gain in time is the budget's.
 

@@ -21,7 +21,7 @@ def run_year(restart: ReadWriteFile, year):
     if year == 3:
         Path("../ahead").touch()
 
-@task
+@task(timeout=600)  # It gets a unit of its own, so the years that it waits for are not behind it.
 def check(fails):
     if not fails:
         return

@@ -1,6 +1,7 @@
 """File systems whose clock is another machine's, or that keep only whole seconds."""
 
 import subprocess
+from collections import deque
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -213,3 +214,35 @@ def test_a_program_waits_until_the_servers_clock_has_moved(monkeypatch, tmp_path
     times.reach({output: 2}, 1)
     times.before_program()
     assert server().now_ns > times.of(output, 2)[-1]
+
+
+def test_a_write_precedes_later_calls_though_the_publisher_is_held_up(monkeypatch):
+    """The publisher has taken the write's row, when the script goes on to write another file."""
+    server, next_ticket, shown = 90 * SECOND, 3, {}
+    disk = {"/job": SimpleNamespace(st_dev=1, st_mtime_ns=0, st_ctime_ns=0)}
+
+    def lstat(path):
+        if path not in disk:
+            raise FileNotFoundError(path)
+        return disk[path]
+
+    def give(status, when, *, is_change):
+        shown[is_change] = when
+
+    class Interrupted(deque):
+        def remove(self, row):
+            super().remove(row)
+            times.saw_write("/job/later")
+
+    monkeypatch.setattr(dates, "lstat", lstat)
+    monkeypatch.setattr(true_times, "give", give)
+    monkeypatch.setattr(clocks, "read", lambda _: clocks.Reading(server, 1, False))
+    monkeypatch.setattr(clocks, "local", lambda: clocks.Reading(100 * SECOND, 1, True))
+    times = dates.Dates(lambda: next_ticket)
+    times.saw_write("/job/own")
+    when, next_ticket = server + 20 * 10**6, 5
+    disk["/job/own"] = SimpleNamespace(st_dev=1, st_mtime_ns=when, st_ctime_ns=when)
+    times._own = Interrupted(times._own)
+    times.date_own_files()
+    times.reach({"/job/tasks": 4}, 1)
+    assert shown[False] < times.of("/job/tasks", 4)[-1]

@@ -268,12 +268,13 @@ class Dates:
             with suppress(OSError, ValueError):  # Another thread may have taken the row.
                 if (status := lstat(path)).st_ctime_ns < least:
                     continue
+                # First, since once the row has gone, another thread may date later tasks.
+                if status.st_ctime_ns > timeline.times[-1]:
+                    timeline.add(0, status.st_ctime_ns, _STEP_NS)
                 if not is_own_thread() or follows < self._next_ticket() - 1:
                     self._own.remove(row)
                 elif row not in self._own.copy():  # It stays, since the write may be yet to come.
                     continue
-                if status.st_ctime_ns > timeline.times[-1]:
-                    timeline.add(0, status.st_ctime_ns, _STEP_NS)
                 true_times.give(status, when := max(when, status.st_ctime_ns), is_change=True)
                 if status.st_ctime_ns == status.st_mtime_ns and not is_of_status:
                     true_times.give(status, when, is_change=False)
