@@ -16,6 +16,7 @@ from pathlib import Path
 import psutil
 
 from bench.clusters import BenchmarkFailed
+from bench.loops import timeline
 from bench.realistic import runs
 
 SCRIPTS = Path(__file__).with_name("scripts")
@@ -81,6 +82,8 @@ def _on_tessel(words: list[str], given: argparse.Namespace) -> tuple[runs.Run, s
     with runs.cluster_of(given.tessel, given.slots) as cluster, runs.empty_folder() as folder:
         report = folder.with_name("report.json")
         command = [given.tessel, "run", "--cluster", cluster, "--quiet", "--report", report]
+        trace = folder.with_name("trace.json")
+        command += ["--trace", trace] * given.timeline
         variables = {"TESSEL_AHEAD": "" if given.without_scouts else "1"}
         peak, has_ended = [0], threading.Event()
         if given.memory:
@@ -90,11 +93,13 @@ def _on_tessel(words: list[str], given: argparse.Namespace) -> tuple[runs.Run, s
         finally:
             has_ended.set()
         figures = json.loads(report.read_text())
+        drawn = f"\n{timeline.describe(trace, run.seconds)}" if given.timeline else ""
     if given.stderr:
         print(run.stderr, figures, sep="")
     adopted, attempts = (figures.get(f"ahead: {each}", 0) for each in ("adopted", "attempts"))
     remark = f", {adopted} of {attempts} attempts adopted by {figures['submitted']} calls"
-    return run, remark + f", {peak[0] / 1e6:.0f} MB in the script and its scouts" * given.memory
+    remark += f", {peak[0] / 1e6:.0f} MB in the script and its scouts" * given.memory
+    return run, remark + drawn
 
 
 def _watch(word: str, peak: list[int], has_ended: threading.Event) -> None:
@@ -116,6 +121,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--shapes", action="store_true", help="time the functions of shapes/shapes.py instead")
     add("--without-scouts", action="store_true", help="turn run-ahead off")
     add("--memory", action="store_true", help="also measure that of the script and its scouts")
+    add("--timeline", action="store_true", help="also show the busy slots in each second")
     add("--slots", type=int, default=32, metavar="N", help="in all (default: 32)")
     add("--seed", default="0", metavar="S", help="for data and durations (default: 0)")
     add("--scripts", type=path, default=SCRIPTS, metavar="DIR", help="others of the same form")

@@ -226,6 +226,52 @@ def test_a_scout_that_crashes_or_hangs_costs_only_speed(run, deed):
     assert run(ASTRAY.replace("DEED", deed)).stderr == ""
 
 
+#: The policy's code fails in the script at the nth function that it enters, wherever that is.
+FAULTY = """
+    left = COUNT
+    def fail(frame, event, _):
+        global left
+        folder, name = os.path.split(frame.f_code.co_filename)
+        is_policy = folder.endswith("script/ahead") and name not in ("guard.py", "link.py")
+        if event == "call" and is_policy and not frame.f_code.co_flags & 0x20:
+            left -= 1
+            if not left:
+                raise ZeroDivisionError
+    sys.setprofile(fail)
+    for member in range(MEMBERS):
+        try:
+            print(model(member, float(model(member, counts=False)), counts=False))
+        except Exception as error:
+            print(error)
+    """
+
+
+@pytest.mark.parametrize("count", [1, 30, 100, 300, 600])
+def test_a_fault_in_the_scouts_policy_costs_only_speed(run, count):
+    stderr = run(FAULTY.replace("COUNT", str(count))).stderr
+    assert stderr.count("with no scout: Tessel has a bug: ZeroDivisionError") == 1
+
+
+def test_what_a_handler_raises_in_a_wait_reaches_the_script(run):
+    text = """
+        import signal
+        @task
+        def slow(member):
+            time.sleep(0.1 if member < 2 else 2)
+        def on_alarm(*_):
+            raise TimeoutError
+        signal.signal(signal.SIGALRM, on_alarm)
+        for member in range(3):
+            try:
+                result = slow(member) if member < 2 or not IS_LINE_BY_LINE else None
+                signal.setitimer(signal.ITIMER_REAL, 0.05 * (member == 2))
+                print(result) if member < 2 else (str(result), time.sleep(999))
+            except TimeoutError:
+                print("too long")
+        """
+    assert "no scout" not in run(text).stderr
+
+
 def test_a_child_that_goes_on_with_the_loop_leaves_the_scouts_alone(run):
     text = """
         is_child = False
