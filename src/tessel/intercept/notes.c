@@ -108,15 +108,18 @@ static __attribute__((noinline)) void note_source(const char *path, const char *
         note_sight(source, READS);
 }
 
-static void note_sight(const char *path, How how) {
+/* A link that leads to an exempt file, as /lib does, is no reason to read all of that. */
+static void note_way(const char *path, How how, bool leads_to_exempt) {
     const char *cache = how == READS ? strstr(path, "/__pycache__/") : NULL;
     if (cache)
         return note_source(path, cache);
     if (is_ignored(path) || is_calls_own(path) || !is_first(LOOK, path, own_call << 8 | how))
         return;
-    bool is_tracked = is_tracked_path(path);
+    bool is_tracked = !leads_to_exempt && is_tracked_path(path);
     add_record(CALLS, LOOK, path, (Facts){0, how, sight_of(path, how, is_tracked), !is_tracked});
 }
+
+static void note_sight(const char *path, How how) { note_way(path, how, false); }
 
 /* Before a change. `how` is what its result depends on. */
 void note_use(const Site *site, How how, bool only_appends) {
@@ -198,7 +201,7 @@ void note_look(int at, const char *path, How how) {
     if (own_call && how != UPDATES &&
         !(is_found && (is_calls_own(site.path) || is_kernels(site.path))) &&
         spell_out(site.path, at, path))
-        note_sight(site.path, how);
+        note_way(site.path, how, is_found && !site.is_tracked);
     give_log_lock();
 }
 

@@ -366,9 +366,9 @@ void tessel_log_look(const char *path, int how) {
         note_miss(AT_FDCWD, path);
 }
 
-long tessel_log_sight(const char *path, int how) {
-    bool is_tracked = true;
-    if (take_log_lock()) {
+long tessel_log_sight(const char *path, int how, int is_exempt) {
+    bool is_tracked = !is_exempt;
+    if (is_tracked && take_log_lock()) {
         is_tracked = is_tracked_path(path);
         give_log_lock();
     }

@@ -166,9 +166,9 @@ def declare(path: str, *, is_update: bool) -> None:
     _library.tessel_log_declare(os.fsencode(path), is_update, ctypes.c_long(time_ns()))
 
 
-def sight(path: str, how: How) -> int:
+def sight(path: str, how: How, *, is_exempt: bool = False) -> int:
     """Return a digest of what such a look finds now, as recorded calls have it. 0 is nothing."""
-    return int(_library.tessel_log_sight(os.fsencode(path), ord(how)))
+    return int(_library.tessel_log_sight(os.fsencode(path), ord(how), is_exempt))
 
 
 def makes_own_calls(library: str) -> bool:

@@ -8,6 +8,7 @@ import posix  # The script's process wraps `os.stat`.
 import re
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from stat import S_ISDIR
 from typing import Any, NamedTuple
 
 import xxhash
@@ -44,7 +45,7 @@ class Command(NamedTuple):
         found = [folder]
         for place in places if self.program else ():
             found.append(os.path.join(folder, place, self.program))
-            if os.access(found[-1], os.X_OK) and not os.path.isdir(found[-1]):
+            if posix.access(found[-1], os.X_OK) and not S_ISDIR(posix.stat(found[-1]).st_mode):
                 break
         return found
 

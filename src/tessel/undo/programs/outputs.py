@@ -86,7 +86,10 @@ class Shelf:
 
     def keep_text(self, draft: str) -> str:
         """Take over a file in the folder. Return its name there."""
-        os.rename(draft, f"{self._folder}/{(name := _digest(draft))}")
+        if self.find(name := _digest(draft)):
+            os.unlink(draft)  # To rename it over the other would make ext4 write it out now.
+        else:
+            os.rename(draft, f"{self._folder}/{name}")
         return name
 
     def find(self, name: str) -> str | None:

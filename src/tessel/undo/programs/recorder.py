@@ -100,18 +100,18 @@ class Recorder:
 
     def end(self, call: Call, *, has_succeeded: bool) -> None:
         """The program has ended, or could not start."""
-        are_whole = []
+        are_whole, has_left = [], True
         with observer.paused():
             for stream in call.streams.values():
                 try:
-                    has_left = uses.has_left_processes(self._run.log_folder, call.number)
+                    has_left = has_left and self._has_left_processes(call)
                     are_whole.append(stream.finish(has_left_processes=has_left))
                 except OSError:
                     are_whole.append(False)
             with self._lock, suppress(OSError), ExitStack() as stack:  # As with a full disk.
                 stack.callback(self.abandon, call)  # Others' changes are noted until it is kept.
                 taken = call.input.finish() if call.input else Taken("")
-                is_over = not uses.has_left_processes(self._run.log_folder, call.number)
+                is_over = not (has_left and self._has_left_processes(call))
                 if has_succeeded and call.may_be_recorded and all(are_whole) and is_over and taken:
                     self._record(call, taken)
                 for descriptor in call.streams:
@@ -122,6 +122,9 @@ class Recorder:
         self._calls.discard(call)
         if not self._calls and self.is_live:
             self._run.note_call(0)
+
+    def _has_left_processes(self, call: Call) -> bool:
+        return uses.has_left_processes(self._run.log_folder, call.number)
 
     def _plan(self, command: Command) -> tuple[str, dict[int, Sink], bool] | None:
         """Return its name, the sinks that are to be copied, and whether those are one."""
@@ -174,6 +177,7 @@ class Recorder:
         return call
 
     def _record(self, call: Call, taken: Taken) -> None:
+        length = self._log[Head.LENGTH]
         if not (used := self._own_uses(call)):
             return
         # Each allocation has its own TMPDIR. Programs ask whether it is there, and do no more.
@@ -188,7 +192,8 @@ class Recorder:
         changed = used.written - passing - self._only_opened(call, looks, used.written)
         if (outputs := self._shelf.keep(changed, call.began_ns, self._now())) is None:
             return
-        if not self._own_uses(call):  # What was kept may have another's change in it.
+        # What was kept may have another's change in it.
+        if self._log[Head.LENGTH] != length and not self._own_uses(call):
             return
         printed = {own: self._shelf.keep_text(self._draft(call, own)) for own in call.streams}
         untracked = list(filter(files.exists, used.untracked))

@@ -22,6 +22,7 @@ class Look(NamedTuple):
     how: str
     sight: int  #: See `observer.sight`.
     time_ns: int = 0  #: Of a file that was there before the job. `make` looks at nothing else.
+    is_exempt: bool = False  #: It is or leads to an installed file or the like, known by its time.
 
 
 @dataclass
@@ -49,7 +50,7 @@ def gather(records: Iterable[Record], number: int, *, is_awaited: bool) -> Uses 
         elif record.kind != _LOOK:
             return None
         elif not files.is_within(path, own):  # Where its own link leads has a look too.
-            uses.looks.append(Look(path, chr(record.a), record.b))
+            uses.looks.append(Look(path, chr(record.a), record.b, is_exempt=bool(record.c)))
             uses.read |= {path} if chr(record.a) == _READS and not record.c else set()
             installed |= {path} if record.c and chr(record.a) == _READS else set()
             absent |= set() if record.b else {path}
@@ -105,8 +106,8 @@ class Sights:
         #: A large file is known by its time, and a replay gives it a new one. These are the first.
         self._firsts: dict[int, int] = {}
 
-    def now(self, path: str, how: str = _READS) -> int:
-        sight = observer.sight(path, cast(observer.How, how))
+    def now(self, path: str, how: str = _READS, is_exempt: bool = False) -> int:
+        sight = observer.sight(path, cast(observer.How, how), is_exempt=is_exempt)
         return self._firsts.get(sight, sight)
 
     def note_replayed(self, path: str, first: int) -> None:
@@ -115,11 +116,12 @@ class Sights:
     def settle(self, looks: list[Look], written: Collection[str]) -> list[Look] | None:
         """Return the looks of a program that has just ended, or None if they cannot be trusted."""
         settled, own = [], {_inode(path) for path in written}
-        for path, how, sight, _ in looks:
-            look, status = Look(path, how, self._firsts.get(sight, sight)), _followed(path)
+        for path, how, sight, _, is_exempt in looks:
+            look = Look(path, how, self._firsts.get(sight, sight), is_exempt=is_exempt)
+            status = _followed(path)
             if status and stat.S_ISREG(status.st_mode):
                 if path not in written and _inode(path) not in own:
-                    if self.now(path, how) != look.sight:
+                    if self.now(path, how, is_exempt) != look.sight:
                         return None
                     look = look._replace(time_ns=self._old_time(look))
             elif status and not stat.S_ISDIR(status.st_mode) and how in (_READS, _ASKS_LINK):
@@ -129,7 +131,7 @@ class Sights:
 
     def hold(self, looks: list[Look]) -> bool:
         return all(
-            self.now(look.path, look.how) == look.sight
+            self.now(look.path, look.how, look.is_exempt) == look.sight
             and look.time_ns in (0, self._old_time(look))
             for look in looks
         )
