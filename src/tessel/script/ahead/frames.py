@@ -8,12 +8,15 @@ import ast
 import builtins
 import inspect
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from types import CodeType, FrameType
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import numpy as np
 
 from tessel.cpython._calling import place_of
 from tessel.paths.hooks import unwatched
+from tessel.protocol.ahead import MOST_NUMBERS
 from tessel.script.ahead.habits import number_of
 from tessel.usercode.gating import sources, turns
 from tessel.usercode.gating.syntax import imported_names, root_name, walk
@@ -23,6 +26,7 @@ _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENE
 _CALLERS = 3  # A wrapper around a task has one line for many uses.
 _TASK = "_variant.<locals>.call"  # What the script calls, in `script.tasks`.
 _COMPREHENSIONS = "<listcomp>", "<setcomp>", "<dictcomp>"
+_NUMBERS, _LARGEST = (int, float, np.float64, np.float32, np.int64, np.int32), 10**300
 
 
 class Tag:
@@ -106,6 +110,29 @@ def outside_tessel(frame: FrameType | None) -> Frames:
 def line_of(frames: Frames) -> int:
     """Return a number for the user's line and its callers. It is the same in every process."""
     return hash(tuple([spot.number for _, spot in frames if spot.is_users][:_CALLERS])) % 2**32
+
+
+def numbers_of(frame: FrameType) -> list[float]:
+    """Return the first numbers among the arguments of the task that is being called."""
+    for each, spot in outwards(frame):
+        if not spot.is_tessels:
+            given = each.f_locals if spot.code.co_qualname == _TASK else {"args": (), "kwargs": {}}
+            numbers = _numbers_in([*given["args"], *given["kwargs"].values()], depth=1)
+            return list(itertools.islice(numbers, MOST_NUMBERS))
+    return []
+
+
+def _numbers_in(values: Iterable[Any], depth: int) -> Iterator[float]:
+    """Look into settings too. Going by exact types runs none of the user's code."""
+    for each in itertools.islice(values, 2 * MOST_NUMBERS):
+        if (kind := type(each)) in _NUMBERS:
+            yield float(min(abs(each), _LARGEST)) if kind is int else float(each)
+        elif depth and kind is dict:
+            yield from _numbers_in(each.values(), depth - 1)
+        elif depth and issubclass(kind, tuple):
+            yield from _numbers_in(tuple.__iter__(each), depth - 1)
+        elif depth and "__dataclass_fields__" in vars(kind) and kind.__dictoffset__:
+            yield from _numbers_in(object.__getattribute__(each, "__dict__").values(), depth - 1)
 
 
 def loops_around(frames: Frames) -> list[Found]:

@@ -13,9 +13,10 @@ import xxhash
 
 from tessel.protocol.ahead import NO_KIND, Give
 from tessel.protocol.endings import without_times
-from tessel.script.ahead import words
+from tessel.script.ahead import frames, words
 from tessel.script.ahead.ending import end_scout, limit_computing, trace
 from tessel.script.ahead.habits import Rung
+from tessel.script.ahead.lanes import Lane
 from tessel.script.ahead.link import ScoutLink, Wait
 from tessel.script.ahead.roles import Call, Catcher, Knowledge, Role, catcher_of
 from tessel.script.ahead.stack import Moment, Turn, line_of
@@ -44,7 +45,8 @@ class _Scout(Role):
             return NO_KIND
         if (blobs := self._forker.gifts()) is not None:
             self._link.say(Give(blobs))
-        self._link.place_next(place, is_doubtful=self._known.record.is_doubtful(line_of(place)))
+        is_doubtful = self._known.record.is_doubtful(line_of(place))
+        self._link.place_next(place, is_doubtful=is_doubtful, numbers=frames.numbers_of(frame))
         return call[0]
 
     def _is_startable(self, call: Call) -> bool:
@@ -105,7 +107,7 @@ class Spine(_Scout):
         super().__init__(link, forker, known, scope)
         self._leaving: tuple[Turn, Catcher] | None = None
         self._barren = self._dry = self._unpaced = self._found = 0
-        self._unfinished = 0  # Turns whose calls had not ended when it came by.
+        self._lane = Lane(known.slots)
         self._habit = (self._free_turns() or [scope])[-1].loop.habit
         self._skipped: list[Turn] = []  # The stack at the last skip.
         self._calls: list[Call] = []  # Since then,
@@ -137,7 +139,8 @@ class Spine(_Scout):
         if not is_new:
             self._look_for_chain()
             if self._awaits_own:  # Even if it has ended, a finisher does the rest sooner.
-                self._unfinished += not link.hold_back()
+                with self._lane.idle():
+                    link.hold_back()
             elif link.obtain(wait, is_patient=False):
                 return None
             if finisher := self._hand_over():
@@ -232,7 +235,16 @@ class Spine(_Scout):
         """Fork a finisher if the turn needs one. Return its role in it."""
         free, self._unpaced = self._free_turns(), 0
         scope = next((t for t in free if t.loop.habit.goes_on and not t.is_owned), None)
-        if scope and self._forker.has_room(may_wait=self._scope is self._stack.root):
+        if not scope:
+            return None
+        lane, is_scripts = self._lane, self._scope is self._stack.root
+        if is_scripts and lane.should_split() and (is_new := self._forker.fork_same()) is not None:
+            lane.split(is_new=is_new)
+        if not lane.has(scope.place):
+            return None
+        with lane.idle():
+            has_room = self._forker.has_room(may_wait=is_scripts, spines=lane.count)
+        if has_room:
             for turn in free:
                 turn.loop.is_scouted = True
             if isinstance(finisher := self._forker.fork_finisher(scope), Role):
@@ -293,7 +305,7 @@ class Spine(_Scout):
         return next((turn for turn in self._stack.turns if turn.is_dry), None)
 
     def end(self, why: object) -> NoReturn:
-        if self._scope is self._stack.root:
+        if self._scope is self._stack.root and self._lane.is_first:
             self._link.say(words.write(words.Word.DONE, self._habit.number, self._found))
         super().end(why)
 
@@ -324,11 +336,10 @@ class Spine(_Scout):
 
 
 class Vanguard(Spine):
-    """It forks nothing, and so fills the slots while the spine is still forking finishers."""
+    """It forks nothing, and so keeps the slots full whenever the spine is slow to."""
 
     def _hand_over(self) -> None:
-        if self._unfinished > 2 * self._known.slots:
-            self.end("it has filled the slots")
+        pass
 
     def end(self, why: object) -> NoReturn:
         _Scout.end(self, why)
