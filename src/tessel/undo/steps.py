@@ -6,6 +6,7 @@ first log covers it as it does any other, and it needs no recovery of its own.
 """
 
 import itertools
+import mmap
 import os
 from collections.abc import Callable, Collection, Mapping
 from functools import partial
@@ -28,7 +29,7 @@ from tessel.undo import (
 from tessel.undo.choices import Notify, named
 from tessel.undo.jobs import WENT_BACK, LoggedRun
 from tessel.undo.metadata import open_up
-from tessel.undo.records import FAILED, Head, Kind, Log, Record, changed_paths
+from tessel.undo.records import FAILED, HEAD_BYTES, Head, Kind, Log, Record, changed_paths
 from tessel.undo.rewinding import Rewound
 from tessel.undo.saving import Saver
 
@@ -50,9 +51,17 @@ class Steps:
     def __init__(self, run: LoggedRun, notify: Notify) -> None:
         self._run, self._notify = run, notify
         self._log = Log(f"{run.folder}/steps")
+        with open(self._log.file, "rb") as file:
+            head = mmap.mmap(file.fileno(), HEAD_BYTES, access=mmap.ACCESS_READ)
+        self._head = memoryview(head).cast("q")
         self._released = 0  # The length of the records that nothing can go back to.
         self._undone: set[int] = set()  # Where those end that have been undone.
         self._numbers = itertools.count()
+
+    @property
+    def has_records(self) -> bool:
+        """Whether `release` may have anything to do."""
+        return self._head[Head.LENGTH] > self._released
 
     def release(self, mark: int) -> None:
         """Free the before-images that only marks before this one need."""
