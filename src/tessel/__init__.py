@@ -67,11 +67,12 @@ def _join() -> None:
     from tessel.values import hooks
 
     if not hooks.in_worker and engine.current is None:
-        from tessel.script.start.hosted import begin_hosted, gate_notebook
         from tessel.script.start.takeover import take_over_if_script
 
         take_over_if_script()
         if engine.current is None:
+            from tessel.script.start.hosted import begin_hosted, gate_notebook
+
             begin_hosted()
             gate_notebook()
 

@@ -1,10 +1,13 @@
 """Unchanged calls are skipped, and those that a change may affect are not."""
 
 import sys
+from types import SimpleNamespace
 
 import pytest
 
+from tessel.master import builds
 from tessel.script.start import software
+from tessel.values.setup import make_setup
 from tests.support.scripts import SCRIPT, write_files
 
 PRELUDE = """
@@ -92,7 +95,10 @@ def test_a_package_counts_by_its_files(tmp_path, monkeypatch):
     def survey(code, program):
         record = f"basin.py,sha256={code},1\n../../../bin/basin,sha256={program},1\n"
         write_files(tmp_path, {"site-packages/basin-1.dist-info/RECORD": record})
-        return software.survey(tmp_path / SCRIPT, is_thorough=False)[b"package:basin"]
+        found = software.survey(tmp_path / SCRIPT, is_thorough=False)
+        builds.builds_in.cache_clear()
+        builds.add_to(SimpleNamespace(setup=make_setup(), job=SimpleNamespace(software=found)))
+        return found[b"package:basin"]
 
     monkeypatch.setattr(sys, "path", [str(tmp_path / "site-packages")])
     assert survey("a", "a") == survey("a", "b") != survey("b", "b")

@@ -4,8 +4,13 @@ import os
 import signal
 import sys
 
+from tessel.system import hash_seed
+
 
 def main() -> None:
+    if sys.argv[1:2] == ["run"]:
+        hash_seed.fix()
+
     from tessel.cli.app import parse
 
     function, arguments = parse(sys.argv[1:])

@@ -16,7 +16,7 @@ import msgspec
 from tessel.core.hosts import Halt
 from tessel.core.resume.forecast import Forecaster
 from tessel.core.tables import FAILED
-from tessel.master import moves, variables
+from tessel.master import builds, moves, variables
 from tessel.master.folders import temporary_folder
 from tessel.master.stored_values import OutOfReach, StoredValues
 from tessel.net.cluster import Cluster
@@ -75,6 +75,7 @@ class DryMaster:
                     pass
 
     async def _start(self, start: script.Start) -> None:
+        builds.add_to(start)
         cluster = Cluster(Path(start.cluster))
         heads = HeadClient(cluster)
         name, found, claim = await heads.look_up(start.job, cluster.user(), self._notify)

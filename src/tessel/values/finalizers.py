@@ -8,6 +8,7 @@ is collected before a task starts, and whatever dies from then until its end is 
 import functools
 import gc
 import io
+import itertools
 import sys
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
@@ -27,10 +28,11 @@ is_sparing = False
 
 
 def flush_open_files() -> None:
-    for item in gc.get_objects():
-        if issubclass(type(item), _BUFFERED):
-            with suppress(OSError, ValueError):
-                item.flush()
+    objects = gc.get_objects()
+    are_files = map(issubclass, map(type, objects), itertools.repeat(_BUFFERED))
+    for item in itertools.compress(objects, are_files):
+        with suppress(OSError, ValueError):
+            item.flush()
 
 
 def close_archives(descriptors: Collection[int]) -> None:

@@ -83,6 +83,44 @@ static PyObject *referents(PyObject *module, PyObject *unused) {
     return found;
 }
 
+typedef struct {
+    PyObject *classes, *found;
+} Sieve;
+
+static int add_if_wanted(PyObject *item, void *given) {
+    Sieve *sieve = given;
+    int is_wanted =
+        (PyDict_CheckExact(item) || PyTuple_CheckExact(item)) && !PyObject_GC_IsTracked(item);
+    for (Py_ssize_t at = 0; !is_wanted && at < PyTuple_GET_SIZE(sieve->classes); at++) {
+        is_wanted = PyTuple_GET_ITEM(sieve->classes, at) == (PyObject *)Py_TYPE(item);
+    }
+    return is_wanted ? PyList_Append(sieve->found, item) : 0;
+}
+
+static PyObject *sifted_referents(PyObject *module, PyObject *args) {
+    PyObject *classes, *holders = NULL;
+    if (!PyArg_ParseTuple(args, "O!|O!", &PyTuple_Type, &classes, &PyList_Type, &holders)) {
+        return NULL;
+    }
+    int was_enabled = PyGC_Disable(), is_whole = holders == NULL;
+    holders = is_whole ? PyObject_CallNoArgs(get_objects) : Py_NewRef(holders);
+    Sieve sieve = {classes, holders ? PyList_New(0) : NULL};
+    for (Py_ssize_t at = 0; sieve.found != NULL && at < PyList_GET_SIZE(holders); at++) {
+        PyObject *holder = PyList_GET_ITEM(holders, at);
+        if (Py_TYPE(holder)->tp_traverse(holder, add_if_wanted, &sieve) < 0) {
+            Py_CLEAR(sieve.found);
+        }
+    }
+    Py_XDECREF(holders);
+    if (is_whole && sieve.found != NULL && add_running(sieve.found) < 0) {
+        Py_CLEAR(sieve.found);
+    }
+    if (was_enabled) {
+        PyGC_Enable();
+    }
+    return sieve.found;
+}
+
 static PyObject *running(PyObject *module, PyObject *unused) {
     int was_enabled = PyGC_Disable();
     PyObject *found = PyList_New(0);
@@ -294,6 +332,7 @@ static PyMethodDef functions[] = {
     {"on_collection", on_collection, METH_VARARGS},
     {"let_go", let_go, METH_NOARGS},
     {"referents", referents, METH_NOARGS},
+    {"sifted_referents", sifted_referents, METH_VARARGS},
     {"do_nothing", do_nothing, METH_O},
     {"running", running, METH_NOARGS},
     {"unusual_objects", unusual_objects, METH_NOARGS},

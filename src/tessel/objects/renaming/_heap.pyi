@@ -23,6 +23,13 @@ def uninterrupted(function: Callable[..., object], /, *args: Any) -> object:
 def referents() -> list[Any]:
     """Return what the collector's objects refer to, and the variables of running functions."""
 
+def sifted_referents(classes: tuple[type, ...], holders: list[Any] = ..., /) -> list[Any]:
+    """Do as `referents`, or return what these dicts and tuples refer to.
+
+    It may leave out all but instances of the classes, and the dicts and tuples that the collector
+    does not track.
+    """
+
 def all_but_tuples(generation: int | None = None, /) -> list[Any]:
     """Do as `gc.get_objects`, leaving out tuples."""
 

@@ -119,7 +119,7 @@ def search_heap(classes: set[type]) -> list[Any]:
     classes = classes | {trap for trap, real in native.real_types.items() if real in classes}
     found: dict[int, Any] = {}
     pointers.thaw()
-    inside = _heap.referents()
+    inside = _heap.sifted_referents(tuple(classes))
     seen: set[int] = set()
     while inside:
         holders = []
@@ -134,5 +134,5 @@ def search_heap(classes: set[type]) -> list[Any]:
             elif (cls is dict or cls is tuple) and not gc.is_tracked(item) and id(item) not in seen:
                 seen.add(id(item))
                 holders.append(item)
-        inside = gc.get_referents(*holders)
+        inside = _heap.sifted_referents(tuple(classes), holders)
     return list(found.values())

@@ -13,10 +13,8 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-import xxhash
-
 from tessel.intercept import observer
-from tessel.values.modules import is_user_file, library_folders
+from tessel.values.modules import is_user_file
 from tessel.values.setup import installed
 
 _WITHOUT_EFFECT = re.compile(r"tessel|python[\d.]*|pip[\d.]*|setuptools|wheel|uv")
@@ -28,20 +26,6 @@ _GETTER = re.compile(r"(\w+\.)?(environ\.get|getenv)")
 _FORMATTER = re.compile(r"""int|str|['"].*\.format""")
 _JOINING = ast.JoinedStr, ast.FormattedValue, ast.BinOp, ast.Tuple, ast.keyword
 _ACTING = ast.Call, ast.NamedExpr
-#: A line of a package's RECORD for a file that is the same in every installation of one build.
-_RECORDED = re.compile(rb"^(?!\.\./|[^/\n]*\.dist-info/|_*editable).*,sha256=[\w-]+", re.MULTILINE)
-
-
-def _builds() -> dict[str, str]:
-    """Tell a package from one that was changed, and installed again with the same version."""
-    builds = {}
-    for folder in reversed(library_folders()):
-        for record in Path(folder).glob("*.dist-info/RECORD"):
-            with suppress(OSError):
-                lines = sorted(_RECORDED.findall(record.read_bytes()))
-                name = record.parent.name.partition("-")[0].replace(".", "_").lower()
-                builds[name] = xxhash.xxh3_64_hexdigest(b"".join(lines))
-    return builds
 
 
 @cache
@@ -134,16 +118,12 @@ def _without_unused(text: str, rest: str) -> str:
 def survey(script: Path, *, is_thorough: bool) -> dict[bytes, bytes]:
     """Return each package's version, and the size and time of each program that the user names.
 
-    It also says which variables the script reads.
+    It also says which variables the script reads. `tessel.master.builds` adds to the versions.
 
     A thorough survey, for results that are kept long, has the other programs too, and those of
     the system that the user names. Those differ between machines, and would spoil many a resume.
     """
-    builds = _builds()
-    found = {
-        f"package:{name}": f"{version} {builds.get(name, '')}"
-        for name, version in installed().items()
-    }
+    found = {f"package:{name}": version for name, version in installed().items()}
     found["package:Python"] = platform.python_version() if is_thorough else ""
     words = set(sys.argv)
     for text in _texts(script).values():

@@ -43,7 +43,8 @@ class _Globals:
                     files.append(table[name])
                 (operator.delitem if table is owner else delattr)(owner, name)
         flush_open_files()  # Something else may hold one, such as a function's default.
-        gc.collect()
+        if files:  # Garbage may still write to them. Otherwise Python's own collection comes next.
+            gc.collect()
         for file in reversed(files):
             with suppress(Exception):  # A closed file may raise anything, as gzip's does.
                 if file.fileno() > 2:
