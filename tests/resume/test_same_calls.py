@@ -7,7 +7,6 @@ import pytest
 
 from tessel.master import builds
 from tessel.script.start import software
-from tessel.values.setup import make_setup
 from tests.support.scripts import SCRIPT, write_files
 
 PRELUDE = """
@@ -97,7 +96,7 @@ def test_a_package_counts_by_its_files(tmp_path, monkeypatch):
         write_files(tmp_path, {"site-packages/basin-1.dist-info/RECORD": record})
         found = software.survey(tmp_path / SCRIPT, is_thorough=False)
         builds.builds_in.cache_clear()
-        builds.add_to(SimpleNamespace(setup=make_setup(), job=SimpleNamespace(software=found)))
+        builds.add_to(SimpleNamespace(software=found, package_folders=sys.path))
         return found[b"package:basin"]
 
     monkeypatch.setattr(sys, "path", [str(tmp_path / "site-packages")])

@@ -6,15 +6,14 @@ call is the job's, and the master has to wait for the script anyway.
 
 import os
 import re
+import site
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
 import xxhash
 
-from tessel.protocol.script import Start
-from tessel.values.modules import library_folders
-from tessel.values.setup import scripts_folders
+from tessel.protocol.job_names import Wanted
 
 #: A line of a package's RECORD for a file that is the same in every installation of one build.
 _RECORDED = re.compile(rb"^(?!\.\./|[^/\n]*\.dist-info/|_*editable).*,sha256=[\w-]+", re.MULTILINE)
@@ -22,20 +21,19 @@ _RECORDED = re.compile(rb"^(?!\.\./|[^/\n]*\.dist-info/|_*editable).*,sha256=[\w
 
 def read_ahead() -> None:
     """The script most likely has the packages that this process has."""
-    for folder in library_folders():
-        builds_in(folder)
+    for folder in site.getsitepackages():
+        builds_in(os.path.realpath(folder))
 
 
-def add_to(start: Start) -> None:
+def add_to(job: Wanted) -> None:
     """Put each package's build after its version."""
     builds: dict[bytes, bytes] = {}
-    for folder in reversed(scripts_folders(start.setup)):
-        builds |= builds_in(folder)
-    software = start.job.software
-    for key in software:
+    for folder in reversed(job.package_folders):
+        builds |= builds_in(os.fsdecode(folder))
+    for key in job.software:
         kind, _, name = key.partition(b":")
         if kind == b"package" and name != b"Python":
-            software[key] += b" " + builds.get(name, b"")
+            job.software[key] += b" " + builds.get(name, b"")
 
 
 @cache

@@ -75,7 +75,7 @@ class DryMaster:
                     pass
 
     async def _start(self, start: script.Start) -> None:
-        builds.add_to(start)
+        builds.add_to(start.job)
         cluster = Cluster(Path(start.cluster))
         heads = HeadClient(cluster)
         name, found, claim = await heads.look_up(start.job, cluster.user(), self._notify)

@@ -69,6 +69,7 @@ class Wanted(msgspec.Struct, frozen=True):
     #: What is installed; see `tessel.master.variables`.
     software: dict[bytes, bytes] = msgspec.field(default_factory=dict)
     old_results: str = ""  #: TAKE or REDO, if the user has said.
+    package_folders: list[bytes] = []  #: The script's, in the order of its search.
 
 
 class Known(NamedTuple):
