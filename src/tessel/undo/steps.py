@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tessel.intercept import observer
+from tessel.intercept.layout import HEAD_BYTES
 from tessel.undo import (
     applying,
     asides,
@@ -29,7 +30,7 @@ from tessel.undo import (
 from tessel.undo.choices import Notify, named
 from tessel.undo.jobs import WENT_BACK, LoggedRun
 from tessel.undo.metadata import open_up
-from tessel.undo.records import FAILED, HEAD_BYTES, Head, Kind, Log, Record, changed_paths
+from tessel.undo.records import FAILED, Head, Kind, Log, Record, changed_paths
 from tessel.undo.rewinding import Rewound
 from tessel.undo.saving import Saver
 
