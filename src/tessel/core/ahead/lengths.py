@@ -17,7 +17,7 @@ _LEAST_SAMPLES, _MEMORY_SAMPLES = 8, 256
 _LEAST_FIT = 0.7  # The share of the variance that a number has to explain.
 _LEAST_SECONDS = 0.05  # The order of shorter tasks hardly matters.
 _MOST_WAVES = 8  # Of attempts that are held, and the most that a guess exceeds the mean by.
-#: A member starts this many times its length early. With 1, the last long ones still end last, since
+#: A member starts this many times its length early. With 1, the last long ones still end last, as
 #: the short ones move up as the queue empties.
 _LEAD = 2
 _TINY = 1e-300
