@@ -21,6 +21,11 @@ from bench.realistic import runs
 
 SCRIPTS = Path(__file__).with_name("scripts")
 SHAPES = Path(__file__).with_name("shapes") / "shapes.py"
+LATER = Path(__file__).with_name("later")  # Their README has their work and path.
+SLEEPLESS = (
+    "import runpy, sys, time; time.sleep = lambda seconds: None; del sys.argv[0];"
+    " runpy.run_path(sys.argv[0], run_name='__main__')"
+)
 MEMBERS = re.compile(r'("medium": \(?|== "small" else \(?)(\d+)\b(?!\.)')
 
 
@@ -29,6 +34,8 @@ def main() -> int:
     given = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         commands = _shapes() if given.shapes else _scripts(given, Path(folder))
+        if given.later:
+            commands = {script.stem: [str(script)] for script in sorted(LATER.glob("*.py"))}
         chosen = {name: commands[name] for name in commands if name.startswith(tuple(given.names))}
         if not chosen:
             parser.error("there is no such script")
@@ -73,8 +80,11 @@ def _line_by_line(words: list[str], given: argparse.Namespace) -> tuple[runs.Ans
     """Return the right answer, and the least seconds that the sleeps could take."""
     with runs.empty_folder() as folder:
         variables = {"PYTHONPATH": str(runs.ORACLE), "BAR_PAUSE": "0"}
-        run = runs.run_in([sys.executable, *words], folder, variables, None)
+        run = runs.run_in([sys.executable, "-c", SLEEPLESS, *words], folder, variables, None)
     said = dict(re.findall(r"^(work|path) ([\d.]+)$", run.stderr, re.MULTILINE))
+    if given.later:
+        row = rf"^\| {Path(words[0]).name} \| \d+ \| (?P<work>\S+) \| (?P<path>\S+) "
+        said = next(re.finditer(row, (LATER / "README.md").read_text(), re.MULTILINE)).groupdict()
     return run.answer, max(float(said["work"]) / given.slots, float(said["path"]))
 
 
@@ -119,6 +129,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--size", choices=["small", "medium"], default="medium")
     add("--times", type=int, default=1, metavar="K", help="multiplies the medium size's members")
     add("--shapes", action="store_true", help="time the functions of shapes/shapes.py instead")
+    add("--later", action="store_true", help="time the scripts of later/ instead")
     add("--without-scouts", action="store_true", help="turn run-ahead off")
     add("--memory", action="store_true", help="also measure that of the script and its scouts")
     add("--timeline", action="store_true", help="also show the busy slots in each second")

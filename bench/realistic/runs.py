@@ -130,7 +130,8 @@ def cluster_of(tessel: Path, slots: int) -> Iterator[Path]:
 
 @contextmanager
 def empty_folder() -> Iterator[Path]:
-    with tempfile.TemporaryDirectory(prefix="realistic-") as scratch:
+    """The undo log of a script that was killed may still be growing beside it."""
+    with tempfile.TemporaryDirectory(prefix="realistic-", ignore_cleanup_errors=True) as scratch:
         folder = Path(scratch, "work")
         folder.mkdir()
         yield folder

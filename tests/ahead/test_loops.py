@@ -233,7 +233,8 @@ FAULTY = """
         global left
         folder, name = os.path.split(frame.f_code.co_filename)
         is_policy = folder.endswith("script/ahead") and name not in ("guard.py", "link.py")
-        if event == "call" and is_policy and not frame.f_code.co_flags & 0x20:
+        may_be_finalizer = frame.f_code.co_flags & 0x20 or frame.f_code.co_name == "close"
+        if event == "call" and is_policy and not may_be_finalizer:
             left -= 1
             if not left:
                 raise ZeroDivisionError

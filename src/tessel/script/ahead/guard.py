@@ -14,7 +14,7 @@ from tessel import undo
 from tessel.paths.hooks import unwatched
 from tessel.protocol import ahead
 from tessel.script.ahead.ending import end_scout, trace
-from tessel.script.ahead.link import AheadLink, Wait
+from tessel.script.ahead.link import AheadLink, ScoutLink, Wait
 from tessel.script.start import handlers
 from tessel.usercode.gating import turns
 
@@ -103,7 +103,7 @@ class Guard:
             result = deed()
             self.is_following = bool(self._forker and self._forker.script.is_following)
         except Exception as error:
-            if self._is_in_scout():
+            if self._forker and self._forker.is_in_scout:
                 end_scout(error)
             self._give_up(error)
             return None
@@ -117,7 +117,7 @@ class Guard:
         return self._forker
 
     def _is_in_scout(self) -> bool:
-        return bool(self._forker and self._forker.is_in_scout)
+        return isinstance(self._link, ScoutLink)
 
     def _give_up(self, error: Exception) -> None:
         link = self._link
