@@ -200,6 +200,16 @@ def test_other_programs_memory_makes_tasks_wait_but_stops_none():
     assert job.stopped == 0
 
 
+def test_tasks_are_stopped_before_a_machine_with_less_than_the_nodes_size_runs_out():
+    job = Job(node := Node())
+    job.submit(48, megabytes=150, seconds=5)
+    while job.units:
+        assert node.now < 120
+        node.available = max(0, int((880 - node.used()) * MB))
+        node.run(TICK)
+    assert job.done == 48 and node.peak < 880
+
+
 def test_one_large_task_is_soon_forgotten():
     job = Job(node := Node())
     job.submit(1, megabytes=800, seconds=1)
