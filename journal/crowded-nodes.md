@@ -53,7 +53,7 @@ All of these came from reading it. None but the last showed in a run.
 
 | It did | Which would have | Now |
 | --- | --- | --- |
-| Stopped tasks at 90% of what the machine had left | Let any other program's memory stop them | Only `--memory` stops a task. The machine's makes one wait. |
+| Stopped tasks at 90% of what the machine had left | Let any other program's memory stop them | Only `--memory` stops a task, unless the node has over half of that ([why](where-the-time-goes/2-thirty-jobs-and-large-fields.md#a-first-run-killed-thirty-nodes)). The machine's makes one wait. |
 | Charged each function its largest call, with a fall of 1/32 a unit | Run two tasks on 64 slots for a hundred units, after one outlier. Tasks whose peaks never coincide would have been held back too | A peak counts only once its function has filled the node, and falls by 1/8. |
 | Stopped tasks that were within their declared `memory` | Broken the promise of that option | They are never stopped. |
 | Walked each worker's pages in the node's loop | Stalled the node for 0.7 s on a worker of 50 GB, at 14 ms a gigabyte | A thread walks, and only on a node that is over 40% full, or for a worker's large programs. |
@@ -113,4 +113,4 @@ time stopped the job. A killed task joins no tour, since turns have no width.
 On a node that memory limits, jobs take each other's idle workers at almost every unit. Six jobs on 64 slots and 1.25 GiB had about half of their workers too new to have been walked, and
 the true total was 10 to 30% over the budget's, in processes that were starting or ending. Its peak was 92 and 98%. A job with an idle worker could be let go first, within a core of its share.
 
-One template for all jobs with the same libraries. A run on separate machines. Libraries' own late imports, which each worker still makes.
+One template for all jobs with the same libraries. Libraries' own late imports, which each worker still makes.
