@@ -3,15 +3,7 @@
  * The master touches about a hundred cells for each task, and a memory view works out its format
  * anew for each. This does single cells and lists of them, and leaves all else to such a view.
  */
-#include <Python.h>
-
-typedef struct {
-    PyObject_HEAD
-    PyObject *view;
-    void *cells;
-    Py_ssize_t count;
-    char code;
-} Column;
+#include "_columns.h"
 
 static PyTypeObject ColumnType;
 
@@ -92,10 +84,12 @@ static PyObject *load_run(Column *self, Py_ssize_t first, Py_ssize_t count) {
 }
 
 static Py_ssize_t load_number(Column *self, Py_ssize_t row) {
-    PyObject *cell = load(self, row);
-    Py_ssize_t number = cell ? PyLong_AsSsize_t(cell) : -1;
-    Py_XDECREF(cell);
-    return number;
+    if (check_rows(self, row, 1) < 0) {
+        return -1;
+    }
+    return self->code == 'i'   ? ((int32_t *)self->cells)[row]
+           : self->code == 'B' ? ((uint8_t *)self->cells)[row]
+                               : ((int64_t *)self->cells)[row];
 }
 
 static PyObject *load_span(Column *self, Column *starts, Py_ssize_t row) {
@@ -135,6 +129,20 @@ static PyObject *spans(PyObject *module, PyObject *args) {
     int is_parsed =
         PyArg_ParseTuple(args, "O!O!O", &ColumnType, &column, &ColumnType, &starts, &rows);
     return is_parsed ? load_each(column, starts, rows, 0) : NULL;
+}
+
+static PyObject *span_sum(PyObject *module, PyObject *args) {
+    Column *starts;
+    PyObject *rows;
+    Py_ssize_t sum = 0;
+    if (!PyArg_ParseTuple(args, "O!O!", &ColumnType, &starts, &PyList_Type, &rows)) {
+        return NULL;
+    }
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(rows); at++) {
+        Py_ssize_t row = PyLong_AsSsize_t(PyList_GET_ITEM(rows, at));
+        sum += load_number(starts, row + 1) - load_number(starts, row);
+    }
+    return PyErr_Occurred() ? NULL : PyLong_FromSsize_t(sum);
 }
 
 static PyObject *write_run(PyObject *module, PyObject *args) {
@@ -178,32 +186,40 @@ static PyObject *column_span(Column *self, PyObject *const *args, Py_ssize_t cou
     return load_span(self, (Column *)args[0], PyLong_AsSsize_t(args[1]));
 }
 
-static PyObject *column_new(PyTypeObject *cls, PyObject *args, PyObject *keywords) {
-    PyObject *buffer, *bytes;
-    int code;
-    if (!PyArg_ParseTuple(args, "OC", &buffer, &code) ||
-        !(bytes = PyMemoryView_FromObject(buffer))) {
+static PyObject *column_move_to(Column *self, PyObject *buffer) {
+    PyObject *bytes = PyMemoryView_FromObject(buffer);
+    if (bytes == NULL) {
         return NULL;
     }
-    PyObject *view = strchr("iBqQ", code) && !PyMemoryView_GET_BUFFER(bytes)->readonly
-                         ? PyObject_CallMethod(bytes, "cast", "C", code)
+    PyObject *view = strchr("iBqQ", self->code) && !PyMemoryView_GET_BUFFER(bytes)->readonly
+                         ? PyObject_CallMethod(bytes, "cast", "C", self->code)
                          : PyErr_Format(PyExc_ValueError, "expected a writable buffer of iBqQ");
     Py_DECREF(bytes);
-    Column *self = view ? (Column *)cls->tp_alloc(cls, 0) : NULL;
-    if (self == NULL) {
-        Py_XDECREF(view);
+    if (view == NULL) {
         return NULL;
     }
     Py_buffer *memory = PyMemoryView_GET_BUFFER(view);
-    self->view = view;
     self->cells = memory->buf;
     self->count = memory->len / memory->itemsize;
+    Py_XSETREF(self->view, view);
+    return Py_NewRef(self);
+}
+
+static PyObject *column_new(PyTypeObject *cls, PyObject *args, PyObject *keywords) {
+    PyObject *buffer;
+    Column *self;
+    int code;
+    if (!PyArg_ParseTuple(args, "OC", &buffer, &code) || !(self = (Column *)cls->tp_alloc(cls, 0))) {
+        return NULL;
+    }
     self->code = code;
-    return (PyObject *)self;
+    PyObject *moved = column_move_to(self, buffer);
+    Py_DECREF(self);
+    return moved;
 }
 
 static void column_dealloc(Column *self) {
-    Py_DECREF(self->view);
+    Py_XDECREF(self->view);
     Py_TYPE(self)->tp_free(self);
 }
 
@@ -213,7 +229,11 @@ static PyObject *get_format(Column *self, void *unused) {
 
 static PyMappingMethods mapping = {NULL, (binaryfunc)get_item, (objobjargproc)set_item};
 static PyGetSetDef attributes[] = {{"format", (getter)get_format}, {NULL}};
-static PyMethodDef methods[] = {{"span", (PyCFunction)column_span, METH_FASTCALL}, {NULL}};
+static PyMethodDef methods[] = {
+    {"span", (PyCFunction)column_span, METH_FASTCALL},
+    {"move_to", (PyCFunction)column_move_to, METH_O},
+    {NULL},
+};
 
 static PyTypeObject ColumnType = {
     PyVarObject_HEAD_INIT(NULL, 0).tp_name = "tessel.core._columns.Column",
@@ -229,6 +249,7 @@ static PyMethodDef functions[] = {
     {"gather", gather, METH_VARARGS},
     {"scatter", scatter, METH_VARARGS},
     {"spans", spans, METH_VARARGS},
+    {"span_sum", span_sum, METH_VARARGS},
     {"write", write_run, METH_VARARGS},
     {NULL},
 };

@@ -22,6 +22,9 @@ class Column(Cells):
     def __setitem__(self, row: int, value: int, /) -> None: ...
     @overload
     def __setitem__(self, rows: slice, buffer: Any, /) -> None: ...
+    def move_to(self, buffer: mmap, /) -> Column:
+        """Use another buffer from now on, and return the column."""
+
     def span(self, starts: Column, row: int, /) -> Any:
         """Return the cells from `starts[row]` to `starts[row + 1]`: a list, or for B, bytes."""
 
@@ -30,6 +33,9 @@ def gather(column: Cells, rows: Iterable[int], shift: int = 0, /) -> list[int]:
 
 def spans(column: Column, starts: Column, rows: Iterable[int], /) -> list[Any]:
     """Return the span of each row."""
+
+def span_sum(starts: Column, rows: list[int], /) -> int:
+    """Return the length of all their spans."""
 
 def scatter(column: Column, rows: Iterable[int], values: Iterable[int], /) -> None: ...
 def write(column: Column, first: int, values: Iterable[int], /) -> None: ...

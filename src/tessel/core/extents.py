@@ -48,10 +48,14 @@ class Extents(Table):
     def release(self, number: int) -> None:
         self.references[number] -= 1
         if not self.references[number]:
-            self._uncache(number)
-            self._dead.append(number)
-            for base in self.bases.pop(number, ()):
-                self.release(base)
+            self.bury(number)
+
+    def bury(self, number: int) -> None:
+        """It has lost its last reference."""
+        self._uncache(number)
+        self._dead.append(number)
+        for base in self.bases.pop(number, ()):
+            self.release(base)
 
     def tie(self, number: int, bases: list[int]) -> None:
         self.bases[number] = bases

@@ -5,8 +5,9 @@ the first member ends. So they are taken in bulk, and those that repeat go as on
 A resumed run has none at hand at first, and fetches one of each sort.
 """
 
-import heapq
-from itertools import chain, groupby, repeat
+from itertools import accumulate, compress, groupby, pairwise, repeat
+from operator import and_, gt, not_, sub
+from typing import Any
 
 from tessel.core.columns import gather, spans
 from tessel.core.graph import Graph
@@ -15,7 +16,8 @@ from tessel.protocol.script import Repeats, Report
 from tessel.protocol.tags import tag_of
 from tessel.protocol.work import SMALL_BYTES
 
-_MOST_KNOWN, _FEWEST_REPEATS = 1024, 4
+_MOST_KNOWN, _FEWEST_REPEATS, _GROWTH = 1024, 4, 16
+_DONE = bytes([DONE])
 
 
 class PlainReports:
@@ -25,44 +27,56 @@ class PlainReports:
 
     def take(self, settled: int, most: int) -> tuple[list[int], list[bytes]]:
         """Take the next tasks to report, as far as they are plain. Return them and their bytes."""
-        graph, known = self._graph, self._known
-        tasks, versions, heap = graph.tasks, graph.versions, graph.reporting
-        state, tickets, record = tasks.state, tasks.ticket, tasks.record
-        checksums, rows, texts = versions.checksum, [], []
-        for _ in range(most):
-            if not heap or (task := heap[0]) >= settled or state[task] != DONE:
+        graph, rows, texts = self._graph, list[int](), list[bytes]()
+        while len(rows) < most:  # In growing steps, since the very next may not be plain.
+            tried = graph.reporting.earliest(
+                min(1 + _GROWTH * len(rows), most - len(rows)), settled
+            )
+            texts += (found := self._texts_of(tried))
+            rows += tried[: len(found)]
+            graph.reporting.discard(tried[: len(found)])
+            if not found or len(found) < len(tried):
                 break
-            if record[task] and not versions.extent[tickets[task]]:  # It has to be made again.
-                break
-            if (text := known.get(checksums[ticket := tickets[task]])) is None:
-                start, size = versions.start[ticket], versions.size[ticket]
-                data = graph.extents.cache.get(versions.extent[ticket])
-                if data is None or not 0 < size <= SMALL_BYTES:
-                    break
-                if len(known) >= _MOST_KNOWN:
-                    known.clear()
-                text = known[checksums[ticket]] = data[start : start + size]
-            rows.append(heapq.heappop(heap))
-            texts.append(text)
         return rows, texts
 
+    def _texts_of(self, rows: list[int]) -> list[bytes]:
+        """Return their reports, as far as those are plain."""
+        tasks, versions, known = self._graph.tasks, self._graph.versions, self._known
+        tickets = gather(tasks.ticket, rows)
+        count = len(rows) - len(bytes(gather(tasks.state, rows)).lstrip(_DONE))
+        if self._graph.skipped:  # Those that are not stored have to be made again.
+            are_lost = map(gt, gather(tasks.record, rows), repeat(0))
+            are_lost = map(and_, are_lost, map(not_, gather(versions.extent, tickets)))
+            count = next(compress(range(count), are_lost), count)
+        checksums = gather(versions.checksum, tickets[:count])
+        if len(known) >= _MOST_KNOWN:
+            known.clear()
+        for at in compress(range(count), map(not_, map(known.__contains__, checksums))):
+            start, size = versions.start[ticket := tickets[at]], versions.size[ticket]
+            data = self._graph.extents.cache.get(versions.extent[ticket])
+            if data is None or not 0 < size <= SMALL_BYTES:
+                del checksums[at:]
+                break
+            known[checksums[at]] = data[start : start + size]
+        return list(map(known.__getitem__, checksums))
+
     def describe(self, rows: list[int], texts: list[bytes]) -> list[Report]:
-        if len(set(texts)) * _FEWEST_REPEATS > len(texts):
+        if not rows or len(set(texts)) * _FEWEST_REPEATS > len(texts):
             return self._each(rows, texts)
         graph, tasks, reports = self._graph, self._graph.tasks, list[Report]()
-        is_ahead = map(bool, gather(tasks.attempt, rows))
-        is_skipped = map(bool, gather(tasks.record, rows))
-        places = gather(tasks.kind, rows), gather(tasks.site, rows)
-        keys = zip(texts, *places, is_ahead, is_skipped, strict=True)
-        described = end = 0
-        for (text, *_), alike in groupby(keys):
-            start, end = end, end + len(list(alike))
-            if end - start >= _FEWEST_REPEATS and tag_of(len(text)):
+        columns: list[list[Any]] = [texts, gather(tasks.kind, rows), gather(tasks.site, rows)]
+        for column in tasks.attempt, tasks.record:  # Whether they were ahead, or skipped.
+            columns += [list(map(bool, cells))] if any(cells := gather(column, rows)) else []
+        varying = [column for column in columns if column.count(column[0]) < len(rows)]
+        lengths = [len(list(alike)) for _, alike in groupby(zip(*varying, strict=True))]
+        described = 0
+        for start, end in pairwise(accumulate(lengths or [len(rows)], initial=0)):
+            if end - start >= _FEWEST_REPEATS and tag_of(len(texts[start])):
                 # The first goes alone, for the full check. The second stands for the rest.
                 reports += self._each(rows[described : start + 2], texts[described : start + 2])
                 own, described = rows[start + 1 : end], end
-                read = spans(graph.edges.version, tasks.edges, own)
-                inputs = list(chain.from_iterable(read)), list(map(len, read))
+                counts = map(sub, gather(tasks.edges, own, 1), gather(tasks.edges, own))
+                inputs = graph.walks.inputs_of(own), list(counts)
                 reports[-1].repeats = Repeats(gather(tasks.ticket, own), self._floors(own), *inputs)
         return reports + self._each(rows[described:], texts[described:])
 

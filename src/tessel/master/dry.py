@@ -161,7 +161,7 @@ class DryMaster:
                 [*islice(forecaster.take_reporting(), _MESSAGE_REPORTS)]
             )
             forecaster.unretired += (report.ticket for report in reports if report.uses)
-            settled = graph.tasks.ticket[graph.reporting[0] if graph.reporting else graph.count]
+            settled = graph.tasks.ticket[graph.reporting.first(graph.count)]
             progress = script.Progress(settled, [], graph.cost(1, graph.count))
             if reports or progress != self._progress:
                 self._progress = progress

@@ -4,7 +4,6 @@ It has a graph of its own, and nothing that could append to the ledger or give a
 call that would run counts as settled, with no outputs, so that the script gets as far as it can.
 """
 
-import heapq
 from array import array
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
@@ -84,7 +83,7 @@ class Forecaster:
         self._take_back(map(producer.__getitem__, message.given), used)
         self._take_back(map(producer.__getitem__, message.starts), _OTHER_STATE)
         while self.unretired:
-            heapq.heappush(self.graph.reporting, producer[self.unretired.pop()])
+            self.graph.reporting.add(producer[self.unretired.pop()])
 
     def retire(self, ticket: int) -> None:
         while self.unretired and self.unretired[0] < ticket:
@@ -93,7 +92,8 @@ class Forecaster:
     def take_reporting(self) -> Iterator[int]:
         """Yield the skipped tasks that have reports, in program order."""
         while self.graph.reporting:
-            if not self._why[task := heapq.heappop(self.graph.reporting)]:
+            self.graph.reporting.discard([task := self.graph.reporting.first(self.graph.count)])
+            if not self._why[task]:
                 yield task
 
     def would_run(self, task: int) -> bool:

@@ -48,11 +48,12 @@ class Trust:
         is_known = self._graph.tasks.kind[task] in self.user_kinds or site in self._factor
         return is_known and site not in self.sites
 
-    def any_may_use_files(self, unit: Sequence[int]) -> bool:
+    def users_among(self, unit: Sequence[int]) -> list[int]:
+        """Return those that `may_use_files`."""
         if not (self.user_kinds or self._factor):
-            return False
+            return []
         is_trusted = self.sites.issuperset(gather(self._graph.tasks.site, unit))
-        return not is_trusted and any(map(self.may_use_files, unit))
+        return [] if is_trusted else self._graph.select(unit, self.may_use_files)
 
     def saw(self, ran: Sequence[int], users: list[int], *, is_skipped: bool) -> None:
         """Of these tasks, `users` used undeclared files."""
