@@ -3,6 +3,8 @@
 import json
 import re
 import subprocess
+from collections import Counter
+from dataclasses import replace
 
 import pytest
 
@@ -67,3 +69,36 @@ def test_a_second_run_is_named_and_counted(name, tmp_path, monkeypatch):
     assert ("stateless=True" in outcome.stderr) == (cause == "trials"), str(outcome)
     cost = json.loads(tessel("cost", "--json", folder / SCRIPT))
     assert cost["calls"] == 2 and cost["lost_core_hours"] * 3600 >= 0.5
+
+
+STAGES = """
+import os, sys
+sys.path.append(os.path.abspath("site-packages"))
+import mesh
+from tessel import task
+@task
+def simulate(member):
+    return member * mesh.grid()
+@task
+def analyse(values):
+    return sum(values) * mesh.grid() + {}
+print(analyse([simulate(member) for member in range(3)]))
+"""
+
+
+def test_a_dry_run_foretells_the_trials_that_a_trace_then_shows(cluster, tmp_path):
+    def trials(edit):
+        write_files(tmp_path, {SCRIPT: STAGES.format(edit), "site-packages/mesh.py": LIBRARY})
+        forecast = runner.run(tmp_path, options=["--reuse", "--dry-run"])
+        outcome = runner.run(tmp_path, options=["--reuse", "--trace", str(trace)])
+        assert forecast.status == outcome.status == 0, f"{forecast}{outcome}"
+        events = json.loads(trace.read_text())["traceEvents"]
+        tried = [each["name"] for each in events if each.get("cat") == "trial"]
+        return re.findall(r"(\d) skipped calls? may run again", forecast.stdout), Counter(tried)
+
+    runner, trace = replace(cluster.runner, reports=False), tmp_path.with_suffix(".json")
+    foretold, tried = trials(0)
+    assert not foretold and tried.keys() == {"analyse", "simulate"}
+    assert trials(0) == ([], {})
+    foretold, tried = trials(1)
+    assert foretold == ["2"] and tried["simulate"] == 2

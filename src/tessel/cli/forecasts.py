@@ -22,6 +22,8 @@ def show_forecast(options: RunOptions) -> None:
             print(f"  {plural(calls, 'call')}: {'each ' * (calls > 1)}{harmless(reason)}")
         if rest := sum(calls for _, calls in reasons[_MOST_REASONS:]):
             print(f"  {rest:,} more, for other reasons")
+        if line.tried:
+            print(f"  {plural(line.tried, 'skipped call')} may run again, for a later task's trial")
     print(f"In all, {plural(skipped, 'call')} would be skipped, and {running:,} would run.")
     if forecast.unchecked:
         print(f"{forecast.unchecked:,} more may run: their undeclared reads were not checked.")

@@ -134,7 +134,8 @@ class DryMaster:
             case Stage(_, due):
                 for version in due:
                     send(Staged(version))
-            case script.Try(request, _, trial):  # With none, it asks if inputs are kept.
+            case script.Try(request, ticket, trial):  # With none, it asks if inputs are kept.
+                forecaster.tried.update(() if trial else [ticket])
                 send(script.Tried(request, b"" if trial else b"1", message.is_aside))
             case script.Measure(request):
                 send(script.Values(request, 0, [_ENDLESS_ROOM]))

@@ -10,6 +10,7 @@ class Outlook(msgspec.Struct):
     task: str
     skipped: int = 0
     running: dict[str, int] = {}  #: By reason.
+    tried: int = 0  #: Of the skipped ones, those that may run again for a later call's trial.
 
 
 class Forecast(msgspec.Struct):

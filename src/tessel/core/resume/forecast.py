@@ -47,6 +47,7 @@ class Forecaster:
         resume.on_refusal, self.notes = self._will_run, resume.notes
         self.loans: dict[int, Loan] = {}  #: The user's files that stand for versions.
         self.unretired: deque[int] = deque()  #: Tickets of reported tasks with undeclared files.
+        self.tried: set[int] = set()  #: Tickets of skipped calls that a kept worker has to run.
         self._lent = Allocator(nodes.lent_pack(job.epoch))
         self._reasons = {"": 0}
         self._why = array("I", [0])  # By task: one of those, or 0 if it is skipped.
@@ -118,7 +119,18 @@ class Forecaster:
                     line.running[reasons[why]] = line.running.get(reasons[why], 0) + calls
                 else:
                     line.skipped += calls
+        for task in self._repeated_for_trials():
+            site, kind = graph.tasks.site[task], graph.tasks.kind[task]
+            lines[graph.sites[site], graph.kinds[kind].name].tried += 1
         return Forecast(list(lines.values()), stop, len(self.unretired))
+
+    def _repeated_for_trials(self) -> list[int]:
+        """A function's first calls are tried after all earlier tried ones; see `core.trials`."""
+        graph = self.graph
+        firsts = (task for task in graph.early if self._why[task])
+        untried = (task for task in firsts if not graph.kinds[graph.tasks.kind[task]].is_stateless)
+        last, tried = max(untried, default=0), map(graph.versions.producer.__getitem__, self.tried)
+        return [task for task in tried if task < last and not self._why[task]]
 
     def _would_change(self, version: int) -> bool:
         producer = self.graph.versions.producer[version] if version > 0 else 0
