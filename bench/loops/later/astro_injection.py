@@ -1,10 +1,12 @@
 """Injection and recovery of transits: the completeness map of our survey."""
+
 import itertools
 import os
 import time
 from collections import namedtuple
 
 import matplotlib
+
 matplotlib.use("Agg")
 import numpy as np
 from matplotlib import pyplot as plt
@@ -29,7 +31,9 @@ def injections(n):
 @task
 def search(flux, number):
     time.sleep(SLEEP_SCALE * (0.5 + 5.5 * np.random.default_rng(number).beta(2, 2.3)))
-    snr = [(1 - flux[t % p < 0.1].mean()) * np.sqrt((t % p < 0.1).sum()) / flux.std() for p in PERIODS]
+    snr = [
+        (1 - flux[t % p < 0.1].mean()) * np.sqrt((t % p < 0.1).sum()) / flux.std() for p in PERIODS
+    ]
     k = int(np.argmax(snr))
     return Detection(PERIODS[k], snr[k]) if snr[k] > 5 else None
 
@@ -39,7 +43,9 @@ def vet(flux, detection, number):
     time.sleep(SLEEP_SCALE * (0.5 + number % 7 / 4))
     inside = t % detection.period < 0.1
     odd = (t // detection.period) % 2 == 1
-    return "planet" if abs(flux[inside & odd].mean() - flux[inside & ~odd].mean()) < 5e-4 else "binary"
+    return (
+        "planet" if abs(flux[inside & odd].mean() - flux[inside & ~odd].mean()) < 5e-4 else "binary"
+    )
 
 
 found = np.zeros((6, 6), int)

@@ -1,4 +1,5 @@
 """Conformer screen: optimise every guess, do frequencies on the low ones, keep it all in a database."""
+
 import math
 import os
 import random
@@ -39,7 +40,9 @@ def frequencies(folder: ReadWriteDir):
 
 
 db = sqlite3.connect("conformers.db")
-db.execute("create table if not exists conf (mol text, n int, e real, g real, primary key (mol, n))")
+db.execute(
+    "create table if not exists conf (mol text, n int, e real, g real, primary key (mol, n))"
+)
 random.seed(7)
 for mol in ["ligand_%02d" % i for i in range(1, 17)]:
     for n in range(30):
@@ -64,8 +67,13 @@ for mol in ["ligand_%02d" % i for i in range(1, 17)]:
             shutil.rmtree(d)
         db.execute("insert into conf values (?,?,?,?)", (mol, n, e, g))
         db.commit()
-    rows = db.execute("select n, g from conf where mol=? and g is not null order by g", (mol,)).fetchall()
+    rows = db.execute(
+        "select n, g from conf where mol=? and g is not null order by g", (mol,)
+    ).fetchall()
     z = sum(math.exp(-(g - rows[0][1]) / RT) for _, g in rows)
-    print(f"{mol}: {len(rows)} kept, lowest is #{rows[0][0]}, G = {rows[0][1]:.3f}, population {1 / z:.1%}", flush=True)
+    print(
+        f"{mol}: {len(rows)} kept, lowest is #{rows[0][0]}, G = {rows[0][1]:.3f}, population {1 / z:.1%}",
+        flush=True,
+    )
 db.close()
 subprocess.run("find calc -name freq.out | wc -l", shell=True)

@@ -1,8 +1,10 @@
 """Perturbed-physics ensemble of a 1-D energy balance model under a CO2 ramp."""
+
 import os
 import time
 
 import matplotlib
+
 matplotlib.use("Agg")
 import matplotlib.pyplot as plt
 import numpy as np
@@ -16,7 +18,9 @@ lat = np.linspace(-85, 85, 35)
 
 
 @task
-def run_segment(member, seg, lam, diff, restart_in: ReadFile, restart_out: WriteFile, hist: WriteFile):
+def run_segment(
+    member, seg, lam, diff, restart_in: ReadFile, restart_out: WriteFile, hist: WriteFile
+):
     rng = np.random.default_rng([member, seg])
     time.sleep(SCALE * (0.6 + 4.2 * diff + 0.62 * rng.random()))
     T = np.load(restart_in)
@@ -27,7 +31,9 @@ def run_segment(member, seg, lam, diff, restart_in: ReadFile, restart_out: Write
         T = T + (forcing - lam * T - diff * (T - T.mean())) / 8 + rng.normal(0, 0.05, lat.size)
         out.append(T)
     np.save(restart_out, T)
-    xr.Dataset({"tas": (("year", "lat"), np.array(out))}, {"year": years, "lat": lat}).to_netcdf(hist)
+    xr.Dataset({"tas": (("year", "lat"), np.array(out))}, {"year": years, "lat": lat}).to_netcdf(
+        hist
+    )
 
 
 design = qmc.scale(qmc.LatinHypercube(2, seed=11).random(NMEM), [0.7, 0.0], [2.0, 1.0])
@@ -48,7 +54,10 @@ for m, (lam, diff) in enumerate(design):
     ds = xr.concat([xr.load_dataset(f"{case}/hist{s}.nc") for s in range(NSEG)], "year")
     gmst = ds.tas.weighted(weights).mean("lat")
     warming = float(gmst.sel(year=slice(2080, 2099)).mean())
-    print(f"member {m:3d}  lambda={lam:.2f}  warming={warming:.3f} K" + ("  HOT" if warming > 4 else ""))
+    print(
+        f"member {m:3d}  lambda={lam:.2f}  warming={warming:.3f} K"
+        + ("  HOT" if warming > 4 else "")
+    )
     ax.plot(gmst.year, gmst, lw=0.4, color="r" if warming > 4 else "grey")
     series.append(gmst)
 

@@ -1,4 +1,5 @@
 """Population viability of a ground-nesting bird under four management plans."""
+
 import logging
 import os
 import sys
@@ -9,8 +10,11 @@ from statistics import median
 import numpy as np
 from tessel import ReadWrite, sync, task
 
-logging.basicConfig(level=logging.INFO, format="%(levelname)s %(message)s",
-                    handlers=[logging.StreamHandler(sys.stdout), logging.FileHandler("pva.log", "w")])
+logging.basicConfig(
+    level=logging.INFO,
+    format="%(levelname)s %(message)s",
+    handlers=[logging.StreamHandler(sys.stdout), logging.FileHandler("pva.log", "w")],
+)
 log = logging.getLogger("pva")
 SLEEP = float(os.environ.get("SLEEP_SCALE", "1"))
 PLANS = {"nothing": 0.93, "fencing": 0.98, "fox control": 1.0, "both": 1.03}
@@ -31,7 +35,7 @@ class Population:
 
 @task
 def run_decade(pop: ReadWrite[Population]):
-    time.sleep(SLEEP * min(6.0, 0.5 + 0.272 * pop.size ** 0.5))
+    time.sleep(SLEEP * min(6.0, 0.5 + 0.272 * pop.size**0.5))
     for _ in range(10):
         weather = pop.rng.lognormal(0, 0.12)
         pop.patches = np.minimum(pop.rng.poisson(pop.patches * pop.growth * weather), 120)
@@ -55,7 +59,9 @@ def main():
             else:
                 fates[plan]["extant"] += 1
                 final.append(pop.size)
-        log.info("%s: %s, median survivors %s", plan, dict(fates[plan]), median(final) if final else "-")
+        log.info(
+            "%s: %s, median survivors %s", plan, dict(fates[plan]), median(final) if final else "-"
+        )
     log.info("recommended: %s", min(fates, key=lambda plan: fates[plan]["extinct"]))
 
 

@@ -1,4 +1,5 @@
 """Rejection ABC for a school outbreak; each accepted draw is rerun with the school closed."""
+
 import json
 import os
 import pickle
@@ -8,9 +9,16 @@ import numpy as np
 from scipy import stats
 from tessel import task
 
-CONFIG = {"pupils": 760, "days": 21, "wanted": 110, "tolerance": 62.0,
-          "sleep_scale": float(os.environ.get("SLEEP_SCALE", "1"))}
-OBSERVED = np.array([4, 8, 16, 33, 62, 110, 175, 240, 275, 265, 225, 175, 128, 90, 62, 42, 28, 19, 12, 8, 5])
+CONFIG = {
+    "pupils": 760,
+    "days": 21,
+    "wanted": 110,
+    "tolerance": 62.0,
+    "sleep_scale": float(os.environ.get("SLEEP_SCALE", "1")),
+}
+OBSERVED = np.array(
+    [4, 8, 16, 33, 62, 110, 175, 240, 275, 265, 225, 175, 128, 90, 62, 42, 28, 19, 12, 8, 5]
+)
 
 
 @task

@@ -1,4 +1,5 @@
 """Glacier volume to 2100: one spin-up per glacier, then every GCM and scenario."""
+
 import os
 import time
 
@@ -20,7 +21,10 @@ def spin_up(rgi):
     rng = np.random.default_rng(int(rgi[-5:]))
     time.sleep(SLEEP_SCALE * rng.uniform(2, 6))
     x = np.linspace(0, 1, 50)
-    return {"thickness": rng.uniform(60, 250) * np.sqrt(x * (1 - x)) * 2, "melt_factor": rng.uniform(0.4, 1.1)}
+    return {
+        "thickness": rng.uniform(60, 250) * np.sqrt(x * (1 - x)) * 2,
+        "melt_factor": rng.uniform(0.4, 1.1),
+    }
 
 
 @task
@@ -29,7 +33,9 @@ def evolve(rgi, thickness, gcm, settings):
     time.sleep(SLEEP_SCALE * rng.uniform(0.5, 5.3))
     h, volume = thickness.copy(), []
     for dT in np.linspace(0.3, settings["warming"], YEARS.size) + rng.normal(0, 0.5, YEARS.size):
-        h = np.where(h > 0, np.maximum(h - settings["melt_factor"] * dT * np.linspace(0.4, 1.6, 50), 0), 0)
+        h = np.where(
+            h > 0, np.maximum(h - settings["melt_factor"] * dT * np.linspace(0.4, 1.6, 50), 0), 0
+        )
         volume.append(h.sum() * 1e-4)
     if volume[-1] == 0:
         print(f"    {rgi} is gone by {YEARS[volume.index(0)]} in {gcm}")

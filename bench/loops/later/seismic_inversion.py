@@ -1,5 +1,6 @@
 #!/usr/bin/env python
 """Bootstrap of a layered slowness inversion, station by station."""
+
 import json
 import os
 import time
@@ -50,5 +51,10 @@ for k, sta in enumerate(STATIONS):
     np.savetxt(out / f"{sta}.txt", np.c_[v.mean(0), v.std(0)], fmt="%.5f", header="vs sigma")
     summary[sta] = {"iterations": iterations, "deepest": round(v[:, -1].mean(), 4)}
     (out / "summary.json").write_text(json.dumps(summary, indent=1))
-    print(sta, np.array2string(v.mean(0), precision=2), "mean iterations", np.mean(iterations).round(2))
+    print(
+        sta,
+        np.array2string(v.mean(0), precision=2),
+        "mean iterations",
+        np.mean(iterations).round(2),
+    )
 os.remove("picks.tmp")

@@ -1,4 +1,5 @@
 """Fragility of a dam embankment: each ground motion at several intensities."""
+
 from __future__ import annotations
 
 import argparse
@@ -76,7 +77,9 @@ class Study:
 
     def report(self) -> None:
         p = [self.failures[x] / self.records for x in self.levels]
-        (med, beta), _ = curve_fit(lambda x, m, b: norm.cdf(np.log(x / m) / b), self.levels, p, [0.5, 0.4])
+        (med, beta), _ = curve_fit(
+            lambda x, m, b: norm.cdf(np.log(x / m) / b), self.levels, p, [0.5, 0.4]
+        )
         print(self.failures)
         print(f"median {med:.3f} g, dispersion {beta:.3f}, {self.reruns} reruns")
 
