@@ -5,7 +5,7 @@ import json
 import os
 import sys
 import textwrap
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import pytest
 from jupyter_client import KernelManager
@@ -39,6 +39,7 @@ class Cell:
     result: str = ""
     error: str = ""
     traceback: str = ""
+    shown: list = field(default_factory=list)  # Printed words and rich output, in order.
 
 
 class Notebook:
@@ -57,6 +58,9 @@ class Notebook:
                 continue
             if kind == "stream":
                 setattr(cell, content["name"], getattr(cell, content["name"]) + content["text"])
+                cell.shown += content["text"].split() if content["name"] == "stdout" else []
+            elif kind in ("display_data", "update_display_data", "clear_output"):
+                cell.shown.append((kind, content.get("data"), content.get("metadata")))
             elif kind == "execute_result":
                 cell.result = content["data"]["text/plain"]
             elif kind == "error":

@@ -11,6 +11,7 @@ from collections import OrderedDict
 from collections.abc import Callable
 from typing import Any
 
+from tessel.ambient import display
 from tessel.values import after_import, hooks
 from tessel.values._guard import Guard
 from tessel.values.modules import is_user_file
@@ -28,6 +29,8 @@ def end_task() -> None:
         _, manager = managers.popitem()
         _tell_form(manager)
         _tell("left", manager, _is_blank(manager))
+        if picture := display.render_open_figure(manager.canvas.figure):
+            _tell("pictured", manager, picture)
         manager.destroy()
 
 
@@ -47,7 +50,8 @@ class _Managers(OrderedDict[Any, Any]):
         return manager
 
     def clear(self) -> None:
-        _tell("closed all", None)
+        is_inline_show = _asker(4) == "show"  # It calls `plt.close`, and that `Gcf.destroy_all`.
+        _tell("shown all" if is_inline_show else "closed all", None)
         elsewhere.clear()
         if in_script:
             in_script.clear()
@@ -63,6 +67,8 @@ elsewhere: list[int] = []
 in_script: list[int] = []
 #: In the script, it waits for all calls, and gives each open figure's number by its token.
 count: Callable[[], dict[str, int]] = dict
+#: In a notebook, it shows and closes those that tasks have left open, as the end of a cell does.
+show_left: Callable[[], None] = lambda: None  # noqa: E731
 
 
 def numbers() -> list[int]:

@@ -11,7 +11,7 @@ import operator
 import sys
 from typing import Any
 
-from tessel.ambient import data, media
+from tessel.ambient import data, display, media
 from tessel.ambient.tables import ABSENT, Table, Tables, differs, keep_all, store
 from tessel.values import hooks
 from tessel.values.modules import is_user_module
@@ -72,7 +72,10 @@ def _fresh(module: Any, name: str) -> Any:
 def _file_backend(matplotlib: Any) -> str:
     """One that opens windows saves files as Agg does, which is what a worker has."""
     name = str(dict.get(matplotlib.rcParams, "backend")).lower()
-    return name if name in ("cairo", "pdf", "pgf", "ps", "svg") else ""
+    if name in ("cairo", "pdf", "pgf", "ps", "svg"):
+        return name
+    is_usual = name.startswith("<") or name.endswith("inline") or display.usual_backend() == "agg"
+    return "" if is_usual else "agg"
 
 
 def _dialects(csv: Any) -> dict[str, dict[str, Any]]:
@@ -122,7 +125,7 @@ _KNOWN = {
     "matplotlib backend": Table(
         "matplotlib",
         lambda library: {"for files": _file_backend(library)},
-        lambda library, _, value: library.use(value or "agg"),
+        lambda library, _, value: library.use(value or display.usual_backend()),
         lambda _, __, value: bool(value),
     ),
     "zarr": Table(
@@ -171,6 +174,7 @@ _KNOWN = {
         f"sqlite3 {name}": _plain("sqlite3", name, _is_users) for name in ("adapters", "converters")
     },
     "mimetypes": media.TABLE,
+    "display": display.TABLE,
     "rounding": Table(
         "ctypes",
         lambda _: {"mode": _libm.fegetround()},

@@ -25,6 +25,8 @@ ignored_signals = [int(each) for each in signal.Signals if signal.getsignal(each
 started_ns = time.time_ns() - 10**7  #: No later file is older, though files' times lag by a tick.
 #: Whether results are kept for later runs, whose logs and files must be as if the tasks had run.
 is_reusable = False
+#: Whether the script is the cells of an IPython shell, which shows rich output.
+has_shell = False
 
 
 def added_variables() -> dict[str, str]:

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from tessel.ambient import figures, handed
+from tessel.script.ambient import display
 from tessel.script.ambient.names import Text
 from tessel.script.printing.output import Output
 from tessel.usercode.sites import Site
@@ -56,8 +57,11 @@ class Figures:
         self._spared = ""  # Closed in its process, in place of another's.
         self._cleared: _Figure | None = None  # The next new figure stands in for it.
         self._is_doubt = False  # Whether the objection falls if the figure is cleared at once.
+        #: By token, what a notebook is yet to show of the figures that tasks have left open.
+        self._pictures: dict[str, list[bytes]] = {}
         output.notices["figure"] = self._hear
-        figures.count = self._count
+        display.follow(output)
+        figures.count, figures.show_left = self._count, self._show_left
 
     def numbers(self) -> list[int]:
         return sorted(figure.number for figure in self._open.values())
@@ -65,6 +69,14 @@ class Figures:
     def _count(self) -> dict[str, int]:
         self._output.drain_past_failure()
         return {token: figure.number for token, figure in self._open.items()}
+
+    def _show_left(self) -> None:
+        with self._output.lock:
+            pictures, self._pictures = self._pictures, {}
+            for token in pictures:
+                self._close(token)
+        for request in itertools.chain(*pictures.values()):
+            display.publish(request)
 
     def _hear(self, event: str, token: str, *details: Any) -> None:
         if event == "form":
@@ -100,7 +112,12 @@ class Figures:
             case "closed elsewhere":
                 found = (t for t, each in self._open.items() if not each.is_scripts)
                 self._close(next((t for t in found if self._open[t].number == details[0]), ""))
+            case "pictured" if token in self._open:
+                self._pictures[token] = details[0]
             case "closed all":
+                for each in [*self._open]:
+                    self._close(each)
+            case "shown all":
                 self._open, self._named = {}, {}
 
     def _note_form(self, token: str, form: tuple[str, ...]) -> None:
@@ -157,6 +174,7 @@ class Figures:
         return is_wrong and is_new
 
     def _close(self, token: str) -> None:
+        self._pictures.pop(token, None)
         if (figure := self._open.pop(token, None)) and self._named.get(figure.name) == token:
             del self._named[figure.name]
 

@@ -11,9 +11,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
+from tessel.ambient import display
 from tessel.client.options import RunOptions
 from tessel.script import engine
 from tessel.script.start import runner, startup
+from tessel.values import origin
 from tessel.values.finalizers import flush_open_files
 from tessel.values.modules import is_user_file
 
@@ -44,8 +46,10 @@ def start_hosted() -> engine.Engine:
     if not (options.job or options.script.name):
         name = f"interactive {os.getpid()} {time.time_ns()}"
         options = options._replace(job=name, is_resumable=False)
+    display.shell = shell = ipython()
+    origin.has_shell = shell is not None
     session = startup.start_session(options)
-    if shell := ipython():
+    if shell:
         from tessel.script.start.notebook import Cells
 
         Cells(shell, session)

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
+from tessel.ambient import figures
 from tessel.client.link import JobStopped, Link
 from tessel.paths import hooks
 from tessel.system.own_time import time
@@ -62,6 +63,7 @@ class Cells:
             if isinstance(result.error_in_exec, KeyboardInterrupt):
                 self._session.abandon_cell()
             errors = self._session.end_cell(result.error_in_exec)
+            figures.show_left()
         except BaseException as raised:
             errors = [raised]
         errors, self._late_errors = self._late_errors + errors, []
