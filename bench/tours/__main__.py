@@ -51,6 +51,8 @@ class RealTimeFleet(Fleet):
 
 
 class Machine:
+    health = 1.0
+
     async def start(self, fleet, cluster, credentials, name, slots):
         self._fleet, self._slots, self.node, self._lines = fleet, slots, None, []
         self._door, port = await listen(("127.0.0.1", 0), credentials, nodes.ToNode, self._opened)
@@ -71,7 +73,7 @@ class Machine:
             match message:
                 case nodes.Attach():
                     self.node = Node(self._fleet, self._slots, line.send)
-                    line.on_close = self.node.die
+                    self.node.health, line.on_close = self.health, self.node.die
                     line.send(nodes.Attached(sorted(self._packs), message.epoch, nodes.Position()))
                     line.send(nodes.Usage(0, 0, 0, 2**40))
                 case nodes.Read(request, _, extent):
@@ -105,6 +107,8 @@ async def watch(script, fleet, machines, options, most_steps=math.inf):
                 size = process.memory_info().rss // 10**6 if process else 0
                 fleet.counts[name] = max(fleet.counts[name], size)
             seconds = sum(master.cpu_times()[:2]) if master else 0.0
+        if not fleet.full_at:
+            fleet.counts["master_cpu_until_full_s"] = round(seconds, 1)
         if fleet.now > died_at + options.death_every:
             died_at = fleet.now
             luck.choice([each for each in machines if each.node and each.node.is_alive]).die()
@@ -143,6 +147,8 @@ async def measure(folder, options):
     asyncio.get_running_loop().set_exception_handler(on_fault)
     fleet, size = RealTimeFleet(options.nodes * options.slots), (options.members, options.years)
     machines = await start_machines(fleet, Cluster(folder / "cluster"), options)
+    for machine in machines[: options.sick]:
+        machine.health = 1 / 6
     words = "run", "--quiet", "--cluster", folder / "cluster", STUDY, *size
     command = list(map(str, [*TESSEL, *words, options.seconds, options.outer]))
     (folder / "work").mkdir()
@@ -189,6 +195,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=2.75, help="a step's mean")
     parser.add_argument("--outer", choices=["member", "year"], default="member", help="loop")
     parser.add_argument("--death-every", type=float, default=math.inf, metavar="S")
+    parser.add_argument("--sick", type=int, default=0, help="nodes that use a sixth of their slots")
     parser.add_argument("--kill-at", type=float, help="resume after this share of the steps")
     parser.add_argument("--port", type=int, default=23_000, help="the first of the head's three")
     options = parser.parse_args()

@@ -90,6 +90,7 @@ class Node:
         self._bundles = Bundles(self._send, self._store, fleet.later)
         self._tours = Tours(self._send, self._store, fleet.later, self._book, self._count_cores)
         self._pack, self._is_syncing, self.is_alive = 0, False, True
+        self.health = 1.0  #: The part of its slots that it gets round to.
 
     def die(self):
         self.is_alive = False
@@ -156,7 +157,7 @@ class Node:
     def _fill(self):
         fleet = self._fleet
         self._tours.fill()
-        while self._queue and len(self._running) < self._slots:
+        while self._queue and len(self._running) < self._slots * self.health:
             run = self._queue.popleft()
             self._running[run.unit], fleet.busy = run, fleet.busy + 1
             self._start(run, _decode(run.body))

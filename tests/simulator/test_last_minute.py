@@ -1,0 +1,94 @@
+"""What keeps the end of a toured ensemble short: gathered logs, and no chains on sick nodes."""
+
+import math
+from unittest import mock
+
+import pytest
+
+from tessel.core import gathering, stragglers
+from tessel.node.session import Session
+from tessel.protocol.nodes import Gather, Run
+from tests.simulator import masters
+from tests.simulator.program import Call
+from tests.simulator.test_tours import story as story
+from tests.simulator.touring import eagerly
+from tests.simulator.world import simulate
+
+MEMBERS, YEARS = 18, 5
+
+
+def begin_with_a_sum(story, monkeypatch):
+    """Return a list that gets, for each replay's unit, the inputs that its node lacked."""
+    lacked, on_message, steps = [], Session.on_message, MEMBERS * YEARS
+
+    def listen(self, message):
+        story.tally["gathered"] += len(message.wants) if isinstance(message, Gather) else 0
+        if isinstance(message, Run) and message.kind == 1:
+            lacked.append([want for want in message.inputs if want.extent not in self.data.shelf])
+        on_message(self, message)
+
+    monkeypatch.setattr(Session, "on_message", listen)
+    monkeypatch.setattr(gathering, "REPLAY", masters.KINDS[1].name)
+    logs = tuple(range(2 * YEARS, 2 * steps + 1, 2 * YEARS))
+    story.begin(MEMBERS, YEARS, 5000, [("call", Call(1, b"%d" % (steps + 1), logs, (20,), 0.01))])
+    return lacked
+
+
+def test_a_replay_finds_its_logs_on_its_node(story, monkeypatch):
+    lacked = begin_with_a_sum(story, monkeypatch)
+    story.finish()
+    (late,) = lacked  # The last leg's are still on their way.
+    assert story.tally["gathered"] > len(late) and len({want.extent.pack for want in late}) <= 1
+
+
+def test_a_replay_runs_though_the_gathering_node_dies(story, monkeypatch):
+    lacked, world = begin_with_a_sum(story, monkeypatch), story.world
+    assert world.clock.run_until(lambda: story.tally["gathered"], 1000)
+    world.nodes[world.run.master.dispatcher._gatherer._host.member.name].kill()
+    story.finish()
+    assert lacked
+
+
+def test_the_promises_hold_with_gathering_and_resting(monkeypatch):
+    monkeypatch.setattr(gathering, "REPLAY", masters.KINDS[0].name)
+    monkeypatch.setattr(stragglers, "_FEW", 3)
+    with eagerly(), mock.patch.object(gathering, "Gather", side_effect=Gather) as spy:
+        worlds = [simulate(seed, nodes=5) for seed in range(8)]
+    assert "finished" in [world.outcome for world in worlds] and spy.call_count > 5
+
+
+def chains_on(story, name):
+    return story.world.run.master.copies.hosts[name].chains
+
+
+@pytest.mark.parametrize(("few", "rests"), [(3, True), (4, False)])
+def test_a_node_that_keeps_dropping_out_rests_if_it_can_be_spared(story, monkeypatch, few, rests):
+    monkeypatch.setattr(stragglers, "_FEW", few)
+    story.begin(MEMBERS, 16)
+    for when, has_chains in (20, True), (70, not rests):
+        story.at(when)
+        story.world.nodes["1"].kill()
+        story.at(when + 8)
+        story.world.start_node("1")
+        story.at(when + 45)
+        assert bool(chains_on(story, "1")) == has_chains
+    story.at(220)
+    assert chains_on(story, "1")
+    story.finish()
+
+
+def test_a_node_that_takes_few_turns_loses_its_chains(story, monkeypatch):
+    def seldom(self):
+        share, free = count_cores(self)
+        is_sick = self is story.world.nodes["1"].pools[-1]._session
+        return share, free if not is_sick else min(free, math.floor(story.world.clock.now) % 30 < 1)
+
+    count_cores = Session._count_cores
+    monkeypatch.setattr(Session, "_count_cores", seldom)
+    monkeypatch.setattr(stragglers, "_FEW", 3)
+    story.begin(MEMBERS, 16)
+    story.at(30)
+    assert chains_on(story, "1")
+    story.at(120)
+    assert not chains_on(story, "1")
+    story.finish()
