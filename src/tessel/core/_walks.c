@@ -444,6 +444,51 @@ static PyObject *last_strangers(Walks *self, PyObject *args) {
     return checked(found);
 }
 
+static PyObject *read_across(Walks *self, PyObject *args) {
+    PyObject *tasks, *found;
+    Column *marks;
+    if (!PyArg_ParseTuple(args, "O!O!", &PyList_Type, &tasks, column_type, &marks) ||
+        !(found = PyList_New(0))) {
+        return NULL;
+    }
+    EACH_ITEM(at, tasks) {
+        int32_t task = ITEM(tasks, at);
+        EACH_EDGE(edge, task) {
+            int32_t version = INT(input, edge);
+            int64_t end = Py_MIN(task, marks->count);
+            int64_t start = version > 0 ? (uint32_t)INT(producer, version) + 1L : end;
+            if (start < end && memchr((char *)marks->cells + start, 1, end - start)) {
+                add(found, version);
+            }
+        }
+    }
+    return checked(found);
+}
+
+static PyObject *select_alike(Walks *self, PyObject *args) {
+    struct {
+        int32_t site, kind, is_known, passes;
+    } recent[64] = {0}, *verdict;
+    PyObject *tasks, *test, *found;
+    if (!PyArg_ParseTuple(args, "O!O", &PyList_Type, &tasks, &test) || !(found = PyList_New(0))) {
+        return NULL;
+    }
+    EACH_ITEM(at, tasks) {
+        int32_t task = ITEM(tasks, at), site = INT(site, task), kind = INT(kind, task);
+        verdict = &recent[(site * 5u + kind) % 64];
+        if (!PyErr_Occurred() &&
+            !(verdict->is_known && verdict->site == site && verdict->kind == kind)) {
+            PyObject *answer = PyObject_CallFunction(test, "i", task);
+            *verdict = (typeof(*verdict)){site, kind, 1, answer && PyObject_IsTrue(answer) > 0};
+            Py_XDECREF(answer);
+        }
+        if (verdict->passes) {
+            add(found, task);
+        }
+    }
+    return checked(found);
+}
+
 static PyObject *cached_values(Walks *self, PyObject *args) {
     PyObject *wanted, *cache, *values;
     Py_ssize_t at, stop;
@@ -632,6 +677,8 @@ static PyMethodDef methods[] = {
     METHOD(storing, METH_VARARGS),
     METHOD(dated_makers, METH_VARARGS),
     METHOD(last_strangers, METH_VARARGS),
+    METHOD(read_across, METH_VARARGS),
+    METHOD(select_alike, METH_VARARGS),
     METHOD(cached_values, METH_VARARGS),
     METHOD(follow, METH_VARARGS),
     {NULL},

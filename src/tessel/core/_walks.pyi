@@ -76,6 +76,12 @@ class Walks:
         Its own readers are left out, and so are the tasks before `first`.
         """
 
+    def read_across(self, tasks: list[int], marks: Column, /) -> list[int]:
+        """Return their inputs that were made before a marked task, and are read after it."""
+
+    def select_alike(self, tasks: list[int], test: Callable[[int], bool], /) -> list[int]:
+        """Return those that pass a test which depends only on their line and their function."""
+
     def cached_values(
         self, wanted: list[int], start: int, stop: int, before: int, cache: dict[int, bytes], /
     ) -> list[bytes]:

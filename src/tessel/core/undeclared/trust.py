@@ -53,7 +53,7 @@ class Trust:
         if not (self.user_kinds or self._factor):
             return []
         is_trusted = self.sites.issuperset(gather(self._graph.tasks.site, unit))
-        return [] if is_trusted else self._graph.select(unit, self.may_use_files)
+        return [] if is_trusted else self._graph.walks.select_alike(list(unit), self.may_use_files)
 
     def saw(self, ran: Sequence[int], users: list[int], *, is_skipped: bool) -> None:
         """Of these tasks, `users` used undeclared files."""
