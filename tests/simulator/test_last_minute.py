@@ -50,7 +50,7 @@ def test_a_replay_runs_though_the_gathering_node_dies(story, monkeypatch):
 
 
 def test_the_promises_hold_with_gathering_and_resting(monkeypatch):
-    monkeypatch.setattr(gathering, "REPLAY", masters.KINDS[0].name)
+    monkeypatch.setattr(gathering, "REPLAY", mock.ANY)  # Every kind counts as one.
     monkeypatch.setattr(stragglers, "_FEW", 3)
     with eagerly(), mock.patch.object(gathering, "Gather", side_effect=Gather) as spy:
         worlds = [simulate(seed, nodes=5) for seed in range(8)]
