@@ -106,6 +106,12 @@ class Workers:
     def on_permit(self):
         self._worker.pool.on_permit()
 
+    def fence(self, unit):
+        return False
+
+    def unfence(self, unit):
+        pass
+
     def skip_unshown(self):
         pass
 

@@ -77,12 +77,14 @@ class Workers:
         self._program, self._checker = process.world.runs[session.attach.job, session.attach.epoch]
         self.running, self.assisting = {}, set()
         self._fed, self._work = {}, {}  # By unit.
+        self._fenced, self._exposed = set(), set()
 
     def define(self, definition):
         pass
 
     def start(self, unit, kind, work):
         self.running[unit], self._work[unit] = self._run(unit, work), work
+        self._fenced.discard(unit), self._exposed.discard(unit)  # Turns share a number.
         self._process.after(0.0001, partial(self._step, unit))
 
     def engage(self, unit, role):
@@ -92,6 +94,21 @@ class Workers:
 
     def on_start(self, call):
         """For tests to watch."""
+
+    def goes_outside(self, call):
+        """For tests to choose: whether it has an outside effect, halfway through."""
+        return False
+
+    def on_effect(self, call):
+        """For tests to watch."""
+
+    def fence(self, unit):
+        if unit in self.running and unit not in self._exposed:
+            self._fenced.add(unit)
+        return unit in self.running and unit in self._fenced
+
+    def unfence(self, unit):
+        self._fenced.discard(unit)
 
     def feed(self, unit, feed):
         self._fed.setdefault(unit, []).append(feed)
@@ -174,6 +191,12 @@ class Workers:
                 outcome = Outcome(handed_over, False, continuing, stored, seconds[:handed_over], 0)
                 outcome.reports, outcome.raised = body.reports(stored), outputs.raised[:]
                 self._session.on_worker(unit, Finished(outcome, parts))
+            if self.goes_outside(call):
+                yield (left := left / 2)
+                if body.is_twin or unit in self._fenced:
+                    return Returned(unit, Cause.KILLED, "met its fence")
+                self._exposed.add(unit)
+                self.on_effect(call)
             yield left
             if call.crashes:
                 return Returned(unit, Cause.CRASHED, "crashed")

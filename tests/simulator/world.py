@@ -25,6 +25,8 @@ from tessel.core import (
     ledger,
     placement,
     ready,
+    reruns,
+    twins,
     units,
     writers,
 )
@@ -185,6 +187,8 @@ def scaled_down(eager_crews=False, bundled=False, crowded=False):
             *((m, "WORTH_KEEPING_SECONDS", 0.01) for m in (commits, session)),
             (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
             (laggards, "NOISE_SECONDS", 0.01),
+            (twins, "LEAST_SECONDS", 0.02),
+            (reruns, "LONG_SECONDS", 0.02),
             (ledger, "ENTRY_BYTES", 700),
             *((m, "BATCH_ROWS", 30) for m in (ledger, commits)),
             (dispatch, "_ROUND_TASKS", 60),

@@ -4,9 +4,10 @@ A unit is measured against the longest that its functions have lately taken on a
 uneven tasks get more rope, and a slow node's own times count for nothing. A node is *slow* once it
 has been late twice in a row while few others were. It then gets only work that no other has a core
 for, and no second copies. Each further offence benches it, for longer each time. A few units on
-time clear it. What it has started is waited for; see `journal/bugs/rival-attempts.md`.
+time clear it. A node is slow too once a twin has overtaken one of its units; see `core/twins.py`.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -59,16 +60,33 @@ class Laggards:
         unit = self._units.get(message.unit)
         if unit and self._learn(host, unit, message.outcome, now):
             overdue = {u.host for u in self._units.values() if u.host and self._is_overdue(u, now)}
-            if self._are_few(overdue):
+            if self.are_few(overdue):
                 self._convict(host, unit, now)
+
+    def on_overtaken(self, unit: Unit, now: float) -> None:
+        if unit.host and self.are_few([unit.host]):
+            self._convict(unit.host, unit, now)
+
+    def has_kept_pace(self, host: Host, kind: int) -> bool:
+        """Whether it has run such tasks, and none of the latest was late."""
+        longest = self._longest[kind].get(host, math.inf)
+        return host not in self._late and longest <= _ON_TIME * self._typical_longest(kind)
+
+    def expect_of_a_worker(self, unit: Unit) -> tuple[float, float]:
+        """As `_expect`, for a unit, one of a bundle's pieces, or one of a tour's turns."""
+        if unit.chains:
+            kinds = set(gather(self._graph.tasks.kind, unit.tasks))
+            usual = sum(self._estimates.seconds[kind] for kind in kinds)
+            return usual, max(usual, sum(map(self._typical_longest, kinds)))
+        usual, long = self._expect(unit.tasks)
+        if unit.pieces:  # They run side by side.
+            return min(usual, unit.seconds), long + min(usual, unit.seconds) - usual
+        return usual, long
 
     def _is_overdue(self, unit: Unit, now: float) -> bool:
         if unit.crew or not unit.cores or not unit.tasks:
             return False  # Lanes have their own patience.
-        usual, long = self._expect(unit.tasks)
-        if unit.pieces:  # They run side by side.
-            long += min(usual, unit.seconds) - usual
-        return now - unit.sent_at > _ON_TIME * long + NOISE_SECONDS
+        return now - unit.sent_at > _ON_TIME * self.expect_of_a_worker(unit)[1] + NOISE_SECONDS
 
     def _expect(self, tasks: list[int]) -> tuple[float, float]:
         """Return the seconds that tasks usually take, and those if one of them is a long one."""
@@ -77,7 +95,7 @@ class Laggards:
         long = usual + max(self._typical_longest(kind) - means[kind] for kind in set(kinds))
         return min(usual, long), long
 
-    def _are_few(self, hosts: Collection[Host]) -> bool:
+    def are_few(self, hosts: Collection[Host]) -> bool:
         """Whether these could all be slow, beside those that are or seem to be."""
         behind = {*hosts, *self._late, *(host for host in self._records if host.slow)}
         return len(behind) <= max(1, len(behind.union(self._placement.usable)) // _FEW)

@@ -40,7 +40,7 @@ class BorrowedCores(Cores):
         number = self._numbers[booking] = next(self._counter)
         self._waiting[number] = tenant, booking
         needs = booking.cores, booking.memory, booking.run.seconds, booking.gpus
-        self._send(wire.Queued(id(tenant), number, *needs))
+        self._send(wire.Queued(id(tenant), number, *needs, booking.run.may_overbook))
 
     def release(self, booking: Booking) -> None:
         booking.withdrawn = True
@@ -96,10 +96,12 @@ class LentCores:
             case wire.Left(tenant):
                 cores.leave(self._tenant(tenant))
                 del self._tenants[tenant]
-            case wire.Queued(tenant, number, width, memory, seconds, gpus) if (
+            case wire.Queued(tenant, number, width, memory, seconds, gpus, may_overbook) if (
                 number not in bookings
             ):
-                run = Run(number, 0, [], b"", urgent=False, seconds=seconds)
+                run = Run(
+                    number, 0, [], b"", urgent=False, seconds=seconds, may_overbook=may_overbook
+                )
                 size = min(width, cores.cores), min(memory, cores.memory)
                 bookings[number] = Booking(run, *size, min(gpus, len(cores.devices)))
                 cores.enqueue(self._tenant(tenant), bookings[number])

@@ -43,6 +43,7 @@ class Queued(Message):
     memory: Annotated[int, msgspec.Meta(ge=0)]
     seconds: Measure
     gpus: Amount = 0
+    may_overbook: bool = False
 
 
 class HandedOver(Message):

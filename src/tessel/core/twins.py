@@ -1,0 +1,242 @@
+"""Running an overdue unit a second time, on an idle core of another machine.
+
+Neither attempt can do anything that others could see. The first is *fenced* before its *twin* is
+sent, which its node refuses if it has been outside already (`node/fences.py`). The twin is fenced
+from its start (`worker/speculating.py`). A fenced attempt ends with its worker before an outside
+effect, and its function then gets no more twins. See `journal/twins.md`.
+
+A twin is a unit with no tasks, which only this module knows of. If it is the first to end well, it
+takes over the tasks, and the other is cancelled. With any other news of either, the twin gives way.
+So the rest of the master only ever sees one attempt.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from tessel.core.attempts import Stage, Unit
+from tessel.core.columns import fill, gather
+from tessel.core.commits import Commits
+from tessel.core.dispatch import Dispatcher
+from tessel.core.graph import Graph
+from tessel.core.hosts import Host
+from tessel.core.laggards import Laggards
+from tessel.core.lineage import Lineage
+from tessel.core.step import Outbox
+from tessel.core.undeclared.forwarding import Forwarding
+from tessel.core.underway import Underway
+from tessel.protocol.ahead import FAR
+from tessel.protocol.nodes import Cancel, Cause, Ran, Returned
+from tessel.protocol.twins import Fence, Fenced, Unfence
+
+LEAST_SECONDS = 1.0  #: No unit is overdue sooner.
+_OVERDUE = 1.5  # In times of the longest that such a unit usually takes.
+_MOST_DOUBLINGS = 6
+_CROWD = 4  # One in so many of a node's slots.
+_LOOK_SECONDS_A_UNIT = 2e-5
+_ASKS_A_LENGTH = 4
+
+
+@dataclass(eq=False)
+class _Race:
+    first: Unit
+    twin: Unit
+    floor: int  # The twin's; see `Report.floor`.
+
+
+class Twins:
+    def __init__(
+        self,
+        graph: Graph,
+        dispatcher: Dispatcher,
+        commits: Commits,
+        lineage: Lineage,
+        forwarding: Forwarding,
+        laggards: Laggards,
+        underway: Underway,
+        outbox: Outbox,
+    ) -> None:
+        self.started = self.won = 0
+        self._graph, self._dispatcher, self._commits = graph, dispatcher, commits
+        self._lineage, self._forwarding, self._laggards = lineage, forwarding, laggards
+        self._underway, self._placement, self._outbox = underway, underway.placement, outbox
+        self._races: dict[int, _Race] = {}  # By the numbers of both units.
+        self._barred: set[int] = set()  # Digests of functions.
+        self._losses: Counter[int] = Counter()  # By kind: twins in a row that gained nothing.
+        self._asked: set[Host] = set()  # They have yet to answer.
+        self._ask_at: dict[int, float] = {}  # By unit.
+        self._fenced: list[Unit] = []  # They have yet to get their twins.
+        self._look_at = 0.0
+
+    def tick(self, now: float) -> None:
+        for race in [race for race in set(self._races.values()) if not self._is_on(race)]:
+            self._call_off(race)
+        units, placement = self._underway.units, self._placement
+        if now < self._look_at or not (placement.idle and self._is_allowed):
+            return
+        self._look_at = now + _LOOK_SECONDS_A_UNIT * len(units)
+        free = sum(host.open_cores - host.load for host in placement.idle) - self._graph.ready_count
+        if free <= 0:
+            return
+        self._ask_at = {number: at for number, at in self._ask_at.items() if number in units}
+        overdue = self._find_overdue(now)
+        if not self._laggards.are_few(overdue):  # Then the tasks are long, and not the nodes slow.
+            overdue = {host: each for host, each in overdue.items() if host.slow}
+        for host, patiences in overdue.items():
+            due = {n: s for n, s in patiences.items() if now >= self._ask_at.get(n, 0.0)}
+            if due and free > 0 and host not in self._asked and self._idle_apart_from(host):
+                self._ask_at |= {n: now + seconds / _ASKS_A_LENGTH for n, seconds in due.items()}
+                self._asked.add(host)
+                self._outbox.send(host, Fence(due, free))
+                free -= len(due)
+
+    def on_fenced(self, host: Host, message: Fenced) -> None:
+        self._asked.discard(host)
+        self._fenced += filter(None, map(self._underway.units.get, message.units))
+
+    def advance(self, now: float) -> None:
+        """Call after each round of dispatch."""
+        while self._fenced:
+            unit = self._fenced.pop()
+            if unit.host and unit.number in self._underway.units and not self._start(unit, now):
+                self._outbox.send(unit.host, Unfence(unit.number))
+
+    def on_ran(self, message: Ran, now: float) -> None:
+        """Call before anything else hears of it."""
+        outcome = message.outcome
+        if outcome.went_outside and (unit := self._underway.units.get(message.unit)):
+            self._bar(unit)
+        if (race := self._races.get(message.unit)) is None:
+            return
+        first, twin = race.first, race.twin
+        went_well = outcome.count and not (outcome.failed or outcome.raised or outcome.is_doubtful)
+        kind = self._graph.tasks.kind[first.tasks[0]] if first.tasks else 0
+        if message.unit == twin.number and went_well and self._is_on(race):
+            self._losses.pop(kind, None)
+            self._laggards.on_overtaken(first, now)
+            self._take_over(race)
+            return
+        if outcome.count and first.host and not first.host.slow:
+            self._losses[kind] += 1
+        # One that has handed over a part of its tasks may get a twin for the rest.
+        self._call_off(race, is_final=message.unit == twin.number)
+
+    def on_returned(self, message: Returned) -> bool:
+        """Return whether that is all there is to do about it."""
+        if (race := self._races.get(message.unit)) is None:
+            return False
+        if message.cause in (Cause.KILLED, Cause.FELLED, Cause.CRASHED):
+            self._bar(race.first)
+        self._call_off(race, is_final=True)
+        if message.unit == race.twin.number or message.cause is not Cause.KILLED:
+            return False
+        self._commits.squash(race.first)  # It has met the fence, so nobody is to blame.
+        return True
+
+    def on_lost(self, host: Host) -> None:
+        """Call before its units are given up. Those that it may keep running stay fenced."""
+        self._asked.discard(host)
+        for race in [race for number, race in self._races.items() if number == race.twin.number]:
+            if race.twin.host is host:
+                self._call_off(race)
+            elif race.first.host is host and self._is_on(race):
+                self._take_over(race)
+
+    @property
+    def _is_allowed(self) -> bool:
+        return self._forwarding.allows_tours and not self._underway.space.tight
+
+    def _find_overdue(self, now: float) -> dict[Host, dict[int, float]]:
+        """Return, by host and unit, the seconds that make it overdue if it has run for them."""
+        found: defaultdict[Host, dict[int, float]] = defaultdict(dict)
+        for unit in self._underway.units.values():
+            if (host := unit.host) and now > unit.sent_at + LEAST_SECONDS:
+                # A tour's turns start when their node sees fit.
+                since = host.ends_tours_at if unit.chains and not host.slow else unit.sent_at
+                if now > since + LEAST_SECONDS and now > since + (seconds := self._patience(unit)):
+                    found[host][unit.number] = seconds
+        return {host: each for host, each in found.items() if self._points_at(host, each)}
+
+    def _patience(self, unit: Unit) -> float:
+        if not (unit.host and self._may_race(unit)):
+            return math.inf
+        usual, long = self._laggards.expect_of_a_worker(unit)
+        if unit.host.slow:
+            return _OVERDUE * usual + LEAST_SECONDS
+        doublings = min(self._losses[self._graph.tasks.kind[unit.tasks[0]]], _MOST_DOUBLINGS)
+        return _OVERDUE * long * 2.0**doublings + LEAST_SECONDS
+
+    def _points_at(self, host: Host, overdue: Collection[int]) -> bool:
+        """Whether the node may be to blame. On one that has kept pace, a few are just long tasks."""
+        units, kinds = [self._underway.units[n] for n in overdue], self._graph.tasks.kind
+        workers = sum(unit.chains or unit.pieces or 1 for unit in units)
+        if host.slow or workers >= max(2, host.share // _CROWD):
+            return True
+        return not any(self._laggards.has_kept_pace(host, kinds[unit.tasks[0]]) for unit in units)
+
+    def _may_race(self, unit: Unit) -> bool:
+        if unit.crew or unit.team or unit.gpus or unit.width or unit.number in self._races:
+            return False
+        if not unit.tasks or unit.tasks[-1] >= FAR:
+            return False
+        kinds, samples = self._graph.kinds, self._dispatcher.estimates.samples
+        own = set(gather(self._graph.tasks.kind, unit.tasks))
+        return all(samples[kind] and kinds[kind].digest not in self._barred for kind in own)
+
+    def _idle_apart_from(self, host: Host) -> dict[Host, None]:
+        machine = host.member.machine
+        return {each: None for each in self._placement.idle if each.member.machine != machine}
+
+    def _start(self, first: Unit, now: float) -> bool:
+        graph, dispatcher, tasks = self._graph, self._dispatcher, first.tasks
+        if not (first.host and self._is_allowed and self._may_race(first)):
+            return False
+        revived, has_terms = self._lineage.revived, self._forwarding.has_terms
+        if any(task in revived or has_terms(task) for task in tasks):
+            self._ask_at[first.number] = math.inf
+            return False
+        size, walltimes = graph.sizes[graph.tasks.kind[tasks[0]]], dispatcher.walltimes
+        has_time = walltimes.test_for(tasks[0], now) if walltimes.apply else None
+        idle = filter(has_time, self._idle_apart_from(first.host))
+        hosts = {host: None for host in idle if host.member.size.holds(size)}
+        plan = dispatcher.describe(tasks[:], self._laggards.expect_of_a_worker(first)[1])
+        plan.body.is_twin = True
+        if not (hosts and all(v < 0 or graph.versions.extent[v] for v in plan.needed)):
+            return False
+        floors = gather(graph.tasks.floor, tasks)
+        twin, floor = dispatcher.send_aside(plan, hosts, now), graph.tasks.floor[tasks[0]]
+        for task, old in zip(tasks, floors, strict=True):
+            graph.tasks.floor[task] = old
+        if twin:
+            self._races[first.number] = self._races[twin.number] = _Race(first, twin, floor)
+            self.started += 1
+        return bool(twin)
+
+    def _is_on(self, race: _Race) -> bool:
+        """Either may have been squashed, with a unit that it read from."""
+        return race.first.number in self._underway.units and race.twin.stage is Stage.SENT
+
+    def _take_over(self, race: _Race) -> None:
+        first, twin = race.first, race.twin
+        del self._races[first.number], self._races[twin.number]
+        twin.tasks, first.tasks, twin.cut = first.tasks, [], True
+        self._commits.squash(first)
+        self._underway.units[twin.number] = twin
+        fill(self._graph.tasks.floor, twin.tasks, race.floor)
+        self.won += 1
+
+    def _call_off(self, race: _Race, *, is_final: bool = False) -> None:
+        first, twin = race.first, race.twin
+        assert first.host is not None and twin.host is not None
+        del self._races[first.number], self._races[twin.number]
+        self._underway.count(twin, -1)
+        self._commits.squash(twin)
+        self._outbox.send(twin.host, Cancel(twin.number))
+        self._outbox.send(first.host, Unfence(first.number))
+        if is_final:
+            self._ask_at[first.number] = math.inf
+
+    def _bar(self, unit: Unit) -> None:
+        kinds = set(gather(self._graph.tasks.kind, unit.tasks))
+        self._barred.update(self._graph.kinds[kind].digest for kind in kinds)
