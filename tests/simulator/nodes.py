@@ -225,5 +225,5 @@ class Workers:
         del seconds[:handed_over]
         outcome = Outcome(len(seconds), failed, 0, stored, seconds, sum(seconds))
         outcome.reports, outcome.raised = body.reports(stored), outputs.raised
-
+        outcome.went_outside = unit in self._exposed
         return Finished(outcome, parts)

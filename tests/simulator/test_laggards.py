@@ -1,4 +1,4 @@
-"""A slow node is avoided, and what it has started is waited for."""
+"""A slow node is avoided. See `test_twins` for what it has started."""
 
 import random
 
@@ -38,8 +38,8 @@ class Uneven(Story):
 
 @pytest.fixture
 def cluster(tmp_path, monkeypatch):
-    def make(nodes=4, cores=1):
-        world = World(0, tmp_path, nodes, cores=cores)
+    def make(nodes=4, cores=1, nodes_a_machine=1):
+        world = World(0, tmp_path, nodes, cores=cores, nodes_a_machine=nodes_a_machine)
         world.store_bytes, world.tick_seconds = 10**9, 0.5
         world.checker.inspect = lambda master: None
         story = Uneven(world)
@@ -55,7 +55,8 @@ def cluster(tmp_path, monkeypatch):
         yield make
 
 
-def test_a_late_task_is_waited_for_and_then_the_node_is_avoided(cluster):
+def test_a_late_task_with_effects_is_waited_for_and_then_the_node_is_avoided(cluster, monkeypatch):
+    monkeypatch.setattr(Workers, "goes_outside", lambda *_: True)
     story = cluster()
     story.world.drags[SLOW] = 10
     story.begin(waves(6, 4))
@@ -84,11 +85,11 @@ def test_a_calm_run_starts_nothing_twice_though_tasks_queue_or_all_grow_longer(c
     assert not story.repeated
 
 
-def test_no_heavy_tailed_task_starts_twice(cluster):
+def test_few_heavy_tailed_tasks_start_twice(cluster):
     story, luck = cluster(4, 4), random.Random(0)
     story.begin(waves(20, 16, lambda *_: min(luck.paretovariate(1.5), 30)))
     story.finish()
-    assert not story.repeated
+    assert len(story.repeated) <= 5 and not story.master.twins.won  # Of 320.
 
 
 @pytest.mark.parametrize("seed", range(12))

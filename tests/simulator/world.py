@@ -53,12 +53,14 @@ class World:
     #: What a master is charged for each message that it takes in or sends. Most runs have it free.
     message_seconds = 0.0
 
-    def __init__(self, seed, folder, nodes=None, faults=(), coupled=False, cores=None):
+    def __init__(
+        self, seed, folder, nodes=None, faults=(), coupled=False, cores=None, nodes_a_machine=None
+    ):
         self.random = random.Random(seed)
         self.folder, self.clock = Path(folder), Clock()
         count = nodes or self.random.choice([2, 3, 4, 6])
         self.cores = cores or self.random.choice([1, 2, 4])
-        self.nodes_a_machine = self.random.choice([1, 2])
+        self.nodes_a_machine = nodes_a_machine or self.random.choice([1, 2])
         self.tick_seconds = 0.1 if count < 100 else 1.0
         self.listeners, self.runs, self.nodes = {}, {}, {}
         self.cuts, self.slow, self.kills = Counter(), Counter(), Counter()

@@ -7,7 +7,6 @@ for, and no second copies. Each further offence benches it, for longer each time
 time clear it. A node is slow too once a twin has overtaken one of its units; see `core/twins.py`.
 """
 
-import math
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -53,6 +52,7 @@ class Laggards:
         self._late: dict[Host, int] = {}  # Units in a row.
         self._late_until: dict[Host, float] = {}  # An idle host has no other way to be cleared.
         self._longest: defaultdict[int, dict[Host, float]] = defaultdict(dict)  # By kind.
+        self._on_time: defaultdict[int, set[Host]] = defaultdict(set)  # By kind.
         self._typical: dict[int, float] = {}  # The median of those, until the next tick.
 
     def on_ran(self, host: Host, message: Ran, now: float) -> None:
@@ -68,9 +68,8 @@ class Laggards:
             self._convict(unit.host, unit, now)
 
     def has_kept_pace(self, host: Host, kind: int) -> bool:
-        """Whether it has run such tasks, and none of the latest was late."""
-        longest = self._longest[kind].get(host, math.inf)
-        return host not in self._late and longest <= _ON_TIME * self._typical_longest(kind)
+        """Whether its latest unit with such a task was on time."""
+        return host in self._on_time[kind]
 
     def expect_of_a_worker(self, unit: Unit) -> tuple[float, float]:
         """As `_expect`, for a unit, one of a bundle's pieces, or one of a tour's turns."""
@@ -109,7 +108,10 @@ class Laggards:
         tasks, late = unit.tasks[: outcome.count], self._late.pop(host, 0)
         usual, long = self._expect(tasks)
         self._note_longest(host, tasks, outcome)
-        if spent > _LATE * long + NOISE_SECONDS:
+        is_late = spent > _LATE * long + NOISE_SECONDS
+        for kind in set(gather(self._graph.tasks.kind, tasks)):
+            (self._on_time[kind].discard if is_late else self._on_time[kind].add)(host)
+        if is_late:
             self._late[host], self._late_until[host] = late + 1, now + _REST_GROWTH * spent
             return bool(record) or late + 1 >= _LATE_TO_CONVICT
         if record and spent < _ON_TIME * usual:
@@ -140,6 +142,8 @@ class Laggards:
         self._late.pop(host, None)
         for longest in self._longest.values():
             longest.pop(host, None)
+        for hosts in self._on_time.values():
+            hosts.discard(host)
 
     def tick(self, now: float) -> None:
         self._typical.clear()

@@ -85,7 +85,8 @@ class Twins:
             overdue = {host: each for host, each in overdue.items() if host.slow}
         for host, patiences in overdue.items():
             due = {n: s for n, s in patiences.items() if now >= self._ask_at.get(n, 0.0)}
-            if due and free > 0 and host not in self._asked and self._idle_apart_from(host):
+            is_open = due and free > 0 and host not in self._asked
+            if is_open and self._points_at(host, patiences) and self._idle_apart_from(host):
                 self._ask_at |= {n: now + seconds / _ASKS_A_LENGTH for n, seconds in due.items()}
                 self._asked.add(host)
                 self._outbox.send(host, Fence(due, free))
@@ -156,7 +157,7 @@ class Twins:
                 since = host.ends_tours_at if unit.chains and not host.slow else unit.sent_at
                 if now > since + LEAST_SECONDS and now > since + (seconds := self._patience(unit)):
                     found[host][unit.number] = seconds
-        return {host: each for host, each in found.items() if self._points_at(host, each)}
+        return found
 
     def _patience(self, unit: Unit) -> float:
         if not (unit.host and self._may_race(unit)):

@@ -1,0 +1,106 @@
+"""With real workers, a twin overtakes a stuck task, and no outside effect comes twice."""
+
+import json
+import subprocess
+
+import pytest
+
+from tests.promises.jobs import TESSEL
+from tests.support.scripts import Runner, write_files
+
+# A look at an untracked path would keep a task from getting a twin, so the gate is a process.
+COMMON = """
+import os, sys, time
+from pathlib import Path
+import psutil
+import tessel
+
+rows, gate, slow_node = tessel.untracked(sys.argv[1]), *map(int, sys.argv[2:])
+
+def is_on_slow_node():
+    return slow_node in [each.pid for each in psutil.Process().parents()]
+
+def await_gate():
+    while os.path.exists(f"/proc/{gate}"):
+        time.sleep(0.05)
+
+def add_row(member):
+    with open(rows, "a") as file:
+        file.write(f"{member}\\n")
+"""
+
+
+class Job:
+    def __init__(self, testbed, gate):
+        self._testbed, self._gate = testbed, gate
+        self.folder, self.rows = testbed.folder / "work", testbed.folder / "rows"
+
+    def start(self, text):
+        write_files(self.folder, {"script.py": COMMON + text})
+        runner = Runner((*TESSEL, "run", "--cluster", str(self._testbed.cluster)))
+        numbers = self._gate.pid, self._testbed.nodes[0].process.pid
+        return runner.start(self.folder, args=[self.rows, *map(str, numbers)])
+
+    def open_gate(self):
+        self._gate.kill()
+        self._gate.wait()
+
+    def busy_cores(self):
+        nodes = json.loads(self._testbed.command("status", "--json").stdout)["nodes"]
+        return [node["busy_cores"] for node in nodes]
+
+
+@pytest.fixture
+def job(testbed):
+    with subprocess.Popen(["sleep", "1000"]) as gate:
+        yield (job := Job(testbed, gate))
+        job.open_gate()
+
+
+STUCK = """
+@tessel.task
+def model(member, output: tessel.WriteFile):
+    print("member", member)
+    with open("log", "a") as log:
+        log.write(f"{member}\\n")
+    await_gate() if is_on_slow_node() else time.sleep(1)
+    Path(output).write_text(str(member))
+    os.write(2, b"ended %d\\n" % member)
+    return is_on_slow_node()
+
+print(tessel.sync([model(member, f"out{member}") for member in range(6)]))
+"""
+
+
+def test_twins_finish_what_a_node_never_would(job):
+    with job.start(STUCK) as run:
+        outcome = run.finish()
+    assert outcome.stdout == "".join(f"member {n}\n" for n in range(6)) + f"{[False] * 6}\n"
+    assert (job.folder / "log").read_text().split() == list("012345")
+    assert [(job.folder / f"out{n}").read_text() for n in range(6)] == list("012345")
+    assert [outcome.stderr.count(f"ended {n}") for n in range(6)] == [1] * 6
+
+
+LATE_EFFECT = """
+@tessel.task(cores=2)
+def model(member):
+    time.sleep(1)
+    if not member:
+        await_gate()
+        add_row(member)
+
+done = [model(member) for member in range(3)]
+tessel.sync(done[1:])
+os.write(2, b"the others are done\\n")
+tessel.sync(done)
+"""
+
+
+def test_both_attempts_end_before_an_effect_and_a_third_has_it(job):
+    with job.start(LATE_EFFECT) as run:
+        run.wait_for(lambda: "others are done" in run.stderr, "the quick tasks")
+        run.wait_for(lambda: sorted(job.busy_cores()) == [0, 2, 2], "the twin")
+        job.open_gate()
+        outcome = run.finish()
+    assert outcome.status == 0 and job.rows.read_text() == "0\n"
+    assert "twice" not in outcome.stderr
