@@ -169,7 +169,7 @@ class Twins:
         return _OVERDUE * long * 2.0**doublings + LEAST_SECONDS
 
     def _points_at(self, host: Host, overdue: Collection[int]) -> bool:
-        """Whether the node may be to blame. On one that has kept pace, a few are just long tasks."""
+        """Whether the node may be to blame. On one that has kept pace, a few are long tasks."""
         units, kinds = [self._underway.units[n] for n in overdue], self._graph.tasks.kind
         workers = sum(unit.chains or unit.pieces or 1 for unit in units)
         if host.slow or workers >= max(2, host.share // _CROWD):
