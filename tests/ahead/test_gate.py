@@ -30,9 +30,20 @@ FORCINGS = "patient", "hasty", "waits"
 GROUPS = "ambient conformance failing pending residue script undeclared view".split()  # noqa: SIM905
 ONE_CASE_IN = 400
 USUAL_HAZARDS = "writes-an-untracked-file", "dates-a-folder", "worker-has-kept", "by-the-script"
+WRONG_TURNS = """@task
+def score(m):
+    time.sleep(0.15)
+    return m
+skip = set()
+for m in range(12):
+    if m not in skip:
+        act(m)
+    if score(m) % 3 == 0:
+        skip.update([m + 1, m + 2])"""
 HAZARDS = [
     case
-    for case in read_table(HERE / "cases/hazards.txt")
+    for table in sorted(HERE.glob("cases/*.txt"))
+    for case in read_table(table, WRONG_TURNS=WRONG_TURNS)
     if CHOSEN or case.name.endswith(USUAL_HAZARDS)
 ]
 PROGRAMS = {

@@ -86,8 +86,10 @@ class Case:
         }
 
 
-def read_table(path):
-    _, *parts = re.split(r"^=== (\S+)\n", path.read_text(), flags=re.MULTILINE)
+def read_table(path, **passages):
+    """Yield the cases. A line that is just the name of one of `passages` stands for its text."""
+    text = re.sub(r"(?m)^[A-Z_]+$", lambda line: passages.get(line[0], line[0]), path.read_text())
+    _, *parts = re.split(r"^=== (\S+)\n", text, flags=re.MULTILINE)
     for name, body in zip(parts[::2], parts[1::2], strict=True):
         script, *others = re.split(r"^--- (\S+)\n", body.rstrip() + "\n", flags=re.MULTILINE)
         files = {SCRIPT: with_imports(script)} | dict(zip(others[::2], others[1::2], strict=True))

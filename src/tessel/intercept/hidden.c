@@ -64,6 +64,8 @@ TOUCHING(ssize_t, sendto, DATA; SENT_TO(to.__sockaddr__),
          file, data, size, flags, to, length)
 TOUCHING(ssize_t, sendmsg, MESSAGE; SENT_TO(message && message->msg_name),
          (int file, const struct msghdr *message, int flags), file, message, flags)
+TOUCHING(int, sendmmsg, SENT_TO(count && messages && messages->msg_hdr.msg_name),
+         (int file, struct mmsghdr *messages, unsigned count, int flags), file, messages, count, flags)
 ALIAS(pread64, pread);
 ALIAS(preadv64, preadv);
 ALIAS(preadv64v2, preadv2);

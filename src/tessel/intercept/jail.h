@@ -16,6 +16,7 @@ bool is_jailed(void); /* Whatever the thread's pauses. */
 
 /* jail_files.c */
 void note_jailed_change(const char *name);
+void keep_access_time(int file);
 void show_unlinked(struct stat *status);
 int check_jailed_copy(const struct stat *status);
 long change_own_attributes(long number, long a, long b, long c, long d); /* As `raw_kernel`. */

@@ -39,6 +39,12 @@ void show_unlinked(struct stat *status) {
     }
 }
 
+/* Reading would set it. The kernel grants this only for the user's own files. */
+void keep_access_time(int file) {
+    if (file >= 0 && is_jailed())
+        RAW(fcntl, file, F_SETFL, RAW(fcntl, file, F_GETFL) | O_NOATIME);
+}
+
 /* Each of many scouts might copy it, to rename it or to add a line. */
 int check_jailed_copy(const struct stat *status) {
     return is_jailed() && status->st_size > LARGEST_COPY_BYTES ? fail(EFBIG) : 0;

@@ -2,6 +2,7 @@
  * opened, and served from memory. */
 #include "view.h"
 
+#include "jail.h"
 #include "libraries.h"
 #include "observer.h"
 
@@ -129,6 +130,7 @@ DIR *opendir(const char *path) {
     OBSERVED((stream = NEXT(opendir)(place.path)) ? 0 : -1, opendir, AT_FDCWD, place.path);
     if (!stream && place.side == DISK)
         note_denial(place.name, R_OK, -1);
+    keep_access_time(stream ? dirfd(stream) : -1);
     return merge(stream, &place);
 }
 

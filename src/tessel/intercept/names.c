@@ -490,10 +490,26 @@ static bool may_be_open(const Site *site) {
 /* Whether an empty file could take this one's place unnoticed. */
 static bool can_give_way(const Site *site) {
     const struct statx *self = &site->self;
-    return self->stx_size > COPIED_BYTES && self->stx_nlink == 1 && self->stx_uid == geteuid() &&
+    return self->stx_nlink == 1 && self->stx_uid == geteuid() &&
            (self->stx_gid == getegid() || group_member(self->stx_gid)) && may_lose_name(site) &&
-           !has_own_attributes(site->path) && !may_be_open(site);
+           !has_own_attributes(site->path);
 }
+
+static void find_run(const char *row, void *is_found) { *(bool *)is_found |= !!strstr(row, run_folder()); }
+
+static int stop_at_runner(const struct dirent64 *process, void *program) {
+    char path[300];
+    struct statx status;
+    bool is_of_run = false;
+    sprintf(path, "/proc/%s/exe", process->d_name);
+    if (atoi(process->d_name) && !describe(AT_FDCWD, path, 0, &status) && find_inode(&status) == program)
+        each_mapping(atoi(process->d_name), find_run, &is_of_run);
+    return is_of_run;
+}
+
+/* The kernel lets nobody write a running program. Line by line, though, an earlier task has ended,
+ * and a speculative one never began. */
+static bool is_run_by_script(Inode *program) { return each_entry("/proc", stop_at_runner, program); }
 
 static void give_way(const Site *site) {
     Call swap = {.at = AT_FDCWD, .path = site->path, .is_birth = true};
@@ -514,7 +530,9 @@ static void keep_tail(Call *call, Site *site, long size) {
     check_name(site);
     check_for_stranger(site);
     bool is_needed = !is_new(&site->self, LOG) || (stamp_of(STEPS) && !is_new(&site->self, STEPS));
-    if (!size && (is_needed || is_spared(site)) && can_give_way(site)) {
+    bool is_costly = (is_needed || is_spared(site)) && site->self.stx_size > COPIED_BYTES;
+    if (!size && (is_costly || call->was_busy) && can_give_way(site) &&
+        !(call->was_busy ? is_run_by_script(inode) : may_be_open(site))) {
         give_way(site);
         if (describe(AT_FDCWD, site->path, 0, &site->self))
             return;

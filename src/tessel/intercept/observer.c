@@ -86,7 +86,7 @@ int begin_call(Call *call, long number, const long with[6]) {
     const FileCall *file_call = find_file_call(number);
     const PathCall *path_call = file_call ? NULL : find_path_call(number);
     int error = errno, result = 0;
-    *call = (Call){.tries = call->tries};
+    *call = (Call){.tries = call->tries, .was_busy = call->was_busy};
     if (has_loaded)
         note_loaded_libraries();
     if (file_call) {
@@ -114,7 +114,7 @@ int begin_call(Call *call, long number, const long with[6]) {
 void abandon_call(Call *call) {
     if (call->holds_lock)
         give_log_lock();
-    *call = (Call){.tries = call->tries};
+    *call = (Call){.tries = call->tries, .was_busy = call->was_busy};
 }
 
 bool end_call(Call *call, long result) {
@@ -142,6 +142,8 @@ bool end_call(Call *call, long result) {
     bool is_tracked = call->is_tracked;
     abandon_call(call);
     bool repeats = result < 0 && is_tracked && make_room(-error, &call->tries);
+    if (result < 0 && is_tracked && error == ETXTBSY && !call->was_busy)
+        repeats = call->was_busy = true;
     errno = error;
     return repeats;
 }

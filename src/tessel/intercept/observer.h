@@ -151,6 +151,7 @@ typedef struct {
 /* A system call, from `begin_call` to `end_call`. */
 typedef struct {
     int tries; /* With a full disk. */
+    bool was_busy; /* The last try has failed, since the file is running as a program. */
     int flags; /* Of an opening. */
     struct {
         int at;

@@ -96,6 +96,7 @@ static int copy_content(const char *from, const char *to) {
     int source = KERNEL(openat, AT_FDCWD, from, O_RDONLY | O_CLOEXEC);
     if (source < 0)
         return -1;
+    keep_access_time(source);
     int target = KERNEL(openat, AT_FDCWD, to, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
     long sent = -1;
     while (target >= 0 && (sent = KERNEL(sendfile, target, source, NULL, 1 << 30)) > 0) {}

@@ -4,9 +4,13 @@
  */
 #include "view.h"
 
+#include "observer.h"
+
 #include <mqueue.h>
+#include <sched.h>
 #include <semaphore.h>
 #include <sys/msg.h>
+#include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
 
@@ -37,6 +41,65 @@ void check_speculative_descriptor(int descriptor) {
     check_speculative_attributes(&place);
     check_exempt_change(&place);
 }
+
+static bool is_thread_of(pid_t thread, pid_t process) { return !RAW(tgkill, process, thread, 0); }
+
+/* Before a look at a process, or a change of it. Another's may have ended by the time of the call. */
+void check_speculative_process(pid_t process) {
+    if (process > 0 && is_speculative() && !is_thread_of(process, speculator()) &&
+        !descends_from(process, speculator()))
+        end_if_speculative();
+}
+
+#define OF_PROCESS(name, parameters, ...)                                                          \
+    int name parameters {                                                                          \
+        check_speculative_process(process);                                                        \
+        return KERNEL(name, process, __VA_ARGS__);                                                 \
+    }
+
+OF_PROCESS(sched_setaffinity, (pid_t process, size_t size, const cpu_set_t *cores), size, cores)
+OF_PROCESS(sched_setscheduler, (pid_t process, int policy, const struct sched_param *how), policy, how)
+OF_PROCESS(sched_setparam, (pid_t process, const struct sched_param *how), how)
+
+int setpriority(__priority_which_t kind, id_t whose, int priority) {
+    if (kind == PRIO_PROCESS)
+        check_speculative_process(whose);
+    else
+        end_if_speculative();
+    return KERNEL(setpriority, kind, whose, priority);
+}
+
+/* The kernel writes a core dump past the view. So during a speculative call the true limit on their
+ * size is 0, and the table has the one that its processes are shown. */
+void withhold_core_dumps(bool is_on) {
+    struct rlimit limit;
+    RAW(prlimit64, 0, RLIMIT_CORE, NULL, &limit);
+    if (is_on)
+        *withheld_core_limit() = limit.rlim_cur;
+    limit.rlim_cur = is_on ? 0 : *withheld_core_limit();
+    if (*withheld_core_limit())
+        RAW(prlimit64, 0, RLIMIT_CORE, &limit, NULL);
+}
+
+int prlimit(pid_t process, enum __rlimit_resource kind, const struct rlimit *new, struct rlimit *old) {
+    check_speculative_process(process);
+    bool is_withheld = kind == RLIMIT_CORE && speculator() && !(new && new->rlim_cur > new->rlim_max);
+    struct rlimit wanted = new && is_withheld ? *new : (struct rlimit){0}, none = {0, wanted.rlim_max};
+    long error = RAW(prlimit64, process, kind, new && is_withheld ? &none : new, old);
+    if (error || !is_withheld)
+        return error ? fail(-error) : 0;
+    if (old)
+        old->rlim_cur = *withheld_core_limit() < old->rlim_max ? *withheld_core_limit() : old->rlim_max;
+    if (new && (process ?: RAW(getpid)) == speculator())
+        *withheld_core_limit() = wanted.rlim_cur;
+    return 0;
+}
+
+int getrlimit(__rlimit_resource_t kind, struct rlimit *limit) { return prlimit(0, kind, NULL, limit); }
+int setrlimit(__rlimit_resource_t kind, const struct rlimit *limit) { return prlimit(0, kind, limit, NULL); }
+ALIAS(prlimit64, prlimit);
+ALIAS(getrlimit64, getrlimit);
+ALIAS(setrlimit64, setrlimit);
 
 /* Each of these gives a way to other processes, which the worker may keep for later calls. */
 #define REACHING(type, name, parameters, ...)                                                      \

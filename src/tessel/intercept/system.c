@@ -58,6 +58,7 @@ int each_entry(const char *folder, Visitor *visit, void *context) {
     int descriptor = KERNEL(openat, AT_FDCWD, folder, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (descriptor < 0)
         return -1;
+    keep_access_time(descriptor);
     _Alignas(struct dirent64) char block[4096];
     long size = 0;
     int result = 0;

@@ -144,6 +144,8 @@ class Looks:
             if line not in self._lines:
                 is_strict = look.is_relayed or sights.status_of(path)
                 self._lines[line] = _Line.EARLY if is_strict else _Line.LENIENT
+                if self._came(how, path, look, max(link.waited, link.fetched) + 1):
+                    self._lines[line] = _Line.WAITS  # Its writer only happened to be done.
             since, until = self._needless
             if until == link.next_ticket and self._came(how, path, look, since):
                 self._lines[line] = _Line.WAITS  # The look that waited for it will not next time.
