@@ -394,3 +394,18 @@ def test_without_a_jail_there_is_no_scout(account, obstacle, reason):
             reason = str(error)
         assert {reason!r} in reason and not os.listdir()
     """)
+
+
+def test_a_scout_sets_no_time_of_access(account):
+    account.run("""
+        names = "folder", "read", "streamed", "copied"
+        os.mkdir("folder")
+        for name in names:
+            Path(name).is_dir() or Path(name).write_text("data")
+            os.utime(name, (1, 2))
+        def read():
+            os.listdir("folder"), Path("read").read_text(), open("copied", "a").close()
+            return shell("sed -n p streamed")
+        assert scouted(read) == "data"
+        assert [os.stat(name).st_atime for name in names] == [1] * 4
+    """)
