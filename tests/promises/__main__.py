@@ -28,6 +28,23 @@ EAGER_FOLDS = """
 
         volumes.VOLUME_BYTES = 2000
 """
+EAGER_TOURS = """
+        import os
+        from tessel.core import tours
+
+        def on_leg(self, host, leg, now, original=tours.Tours.on_leg):
+            with open(os.environ["PROMISES_HISTORY"] + "/legs.jsonl", "a") as legs:
+                legs.write('{"kind": "leg", "tasks": %d}\\n' % len(leg.tickets))
+            original(self, host, leg, now)
+
+        tours.Tours.on_leg = on_leg
+        tours.LEAST_CORES, tours._LEAST_LINKS_A_SECOND, tours._SHORTEST_LINK_SECONDS = 1, 1, 0.03
+"""
+IN_MASTER = """
+    import sys
+
+    if "tessel.master" in sys.orig_argv:
+"""
 DISK_LOSSES = """wipe_node old_node_disk corrupt_node corrupt_running_node flip_bit_in_marks
     destroy_node destroy_nodes_with_no_master""".split()  # noqa: SIM905
 
@@ -52,6 +69,8 @@ def parse():
     add("--undeclared", action="store_true", help="tasks also use files that they do not declare")
     add("--plain", action="store_true", help="scripts pass pending values and paths only to tasks")
     add("--large", action="store_true", help="bundle work and fold ledgers, as in a large job")
+    add("--tours", action="store_true", help="ensembles, whose members are stepped on the nodes")
+    add("--ahead", action="store_true", help="loops that wait, with run-ahead")
     add("--local", action="store_true", help="first copies go with their nodes; no other disk does")
     add("--heads", type=int, choices=(1, 3), default=3, help="1: SQLite. 3: etcd and TLS")
     add("--nodes", type=int, default=6, help="at least 3")
@@ -78,9 +97,15 @@ def run_load(given, history, cluster, testbed=None):
         load.fixed["undeclared"] = 4
     if given.plain:
         load.fixed["pending"] = 0
-    if given.large:
-        write_files(given.folder, {"site/sitecustomize.py": EAGER_MASTER + EAGER_FOLDS})
-        load.env = {"PYTHONPATH": str(given.folder / "site")}
+    if given.tours:
+        load.fixed["members"], load.windows = 4, WINDOWS[-2:]
+    if given.ahead:
+        load.fixed |= {"loops": 8, "nonces": "dated"}
+        load.env["TESSEL_AHEAD"] = "1"
+    if given.large or given.tours:
+        site = EAGER_MASTER + EAGER_FOLDS if given.large else IN_MASTER
+        write_files(given.folder, {"site/sitecustomize.py": site + EAGER_TOURS * given.tours})
+        load.env["PYTHONPATH"] = str(given.folder / "site")
     wanted = set(given.only or FAULTS).difference(given.skip, DISK_LOSSES if given.local else ())
     names = [name for name in possible_faults(testbed) if name in wanted]
     # A driver that keeps losing power would otherwise repeat its first few faults.

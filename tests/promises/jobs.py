@@ -29,7 +29,7 @@ from tests.support.scripts import ONE_THREAD, ORACLE
 SCRIPTS = Path(__file__).with_name("scripts")
 TESSEL = [sys.executable, "-m", "tessel"]
 WINDOWS = [8_000, 30_000, 200_000, 768_000_000]
-_ARGUMENTS = "seed", "calls", "rings", "undeclared", "pending", "bulk"
+_ARGUMENTS = "seed", "calls", "rings", "undeclared", "pending", "bulk", "members", "loops"
 _MOST_UNPROVOKED_STOPS = 3
 _POLL_SECONDS = 0.05
 _LEDGER_SECONDS = 1.0
@@ -56,7 +56,7 @@ class Run:
             places = {"folder": str(job.folder), "home": str(job.tessel_home)}
             job.history.note("started", job=job.name, run=number, **places)
             self.process = subprocess.Popen(
-                [*words, "mixed.py", *(str(job.plan[key]) for key in _ARGUMENTS)],
+                [*words, "mixed.py", *(str(job.plan.get(key, 0)) for key in _ARGUMENTS)],
                 cwd=job.folder,
                 env=os.environ | ONE_THREAD | env,
                 stdin=subprocess.PIPE,
@@ -241,6 +241,7 @@ class Load:
         self.drives = drives  #: If given, each job's files are on a drive of their own.
         self.fixed = {}  #: What every job's plan is to have.
         self.bulks = [0]  #: The weights that jobs may give to what is large or long.
+        self.windows = WINDOWS
         self.env = {}  #: For every run but the oracle's.
         self._seed, self._calls = seed, calls
         self.every_job, self._threads = [], []
@@ -283,7 +284,7 @@ class Load:
             "job": name,
             "seed": draw.randrange(10**9),
             "calls": self._calls,
-            "window": draw.choice(WINDOWS),
+            "window": draw.choice(self.windows),
             "nonces": draw.choice(["random"] * 4 + ["fixed"]),
             "rings": draw.choice([0, 0, 0.2, 2]),
             "undeclared": 0,

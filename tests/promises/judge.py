@@ -6,10 +6,11 @@ import re
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
+from tessel.protocol.ahead import FAR
 from tests.promises.comparing import unlike_files, unlike_output
 from tests.promises.judge_stories import STORY_PROMISES, count_story, is_refusal
 from tests.promises.judge_studies import STUDY_PROMISES
-from tests.promises.scripts.marks import MARK, without_nonces
+from tests.promises.scripts.marks import MARK, printed_attempts, without_nonces
 
 ORACLE_RUN = 0
 _RESULT = re.compile(r"result(\d+)\.bin")
@@ -30,6 +31,8 @@ class JobHistory:
             self.of[event["kind"]].append(event)
         [self.plan] = self.of["job"]
         self.ended = {end["run"]: end for end in self.of["ended"]}
+        printed = (printed_attempts(end["stdout"], end["time"]) for end in self.ended.values())
+        self.of["attempt"] += {(e["run"], e["mark"]): e for run in printed for e in run}.values()
         self.oracle = self.ended.pop(ORACLE_RUN)
         self.syncs = defaultdict(list)
         for sync in self.of["sync"]:
@@ -51,7 +54,7 @@ class JobHistory:
                 yield label, {number: held[number] for number in live}
 
     def comparable(self, text):
-        return without_nonces(text) if self.plan["nonces"] == "random" else text
+        return without_nonces(text) if self.plan["nonces"] != "fixed" else text
 
     def trace(self, before=math.inf):
         """Return the attempts behind all that runs have shown: marks by call, and strays."""
@@ -161,26 +164,36 @@ def one_attempt(job):
 def _standing(job):
     """Return each record's epoch and task, less those taken back for a stale undeclared read."""
     if not job.plan.get("undeclared"):
-        return [(batch["epoch"], task) for batch in job.batches for task in batch["done"]]
+        return [(b["epoch"], task) for b in job.batches for task in b["done"] if task < FAR]
     records = []
     for batch in job.batches:
         records = [each for each in records if each[0] not in batch["revoked"]]
         made = zip(batch["fingerprints"], batch["done"], strict=True)
         records += [(fingerprint, batch["epoch"], task) for fingerprint, task in made]
-    return [each[1:] for each in records]
+    return [(epoch, task) for _, epoch, task in records if task < FAR]
+
+
+def _revoked(job):
+    """Count the records that were taken back, but for those of scouts' attempts."""
+    guesses, count = set(), 0
+    for batch in job.batches:
+        guesses.update(new for old, new in batch.get("renamed", ()) if old in guesses)
+        count += sum(fingerprint not in guesses for fingerprint in batch.get("revoked", ()))
+        made = zip(batch.get("fingerprints", ()), batch["done"], strict=False)
+        guesses.update(fingerprint for fingerprint, task in made if task >= FAR)
+    return count
 
 
 def no_rerun(job):
     if job.plan["every_copy_lost"]:
         return
-    revoked = sum(len(batch.get("revoked", ())) for batch in job.batches)
-    if revoked and not job.untraced and not any(_stale(job, job.attempts)):
+    if (revoked := _revoked(job)) and not job.untraced and not any(_stale(job, job.attempts)):
         yield f"{revoked} done tasks were revoked, and no attempt had read anything stale"
     done = Counter(task for _, task in _standing(job))
     done.update(task for batch in job.batches for task in batch["redone"])
     if twice := sorted(task for task, count in done.items() if count > 1):
         yield f"the ledger has {len(twice)} tasks done twice: {twice[:10]}"
-    if job.plan["nonces"] == "random":
+    if job.plan["nonces"] != "fixed":
         seen = {mark for marks in job.visible.values() for mark in marks}
         done_in = {_call(one): one["run"] for one in job.attempts if one["mark"] in seen}
         for one in job.attempts:
@@ -286,6 +299,7 @@ def judge(events, *, logs_lost=False):
     violations = [Violation("recovery", "", e["text"]) for e in others if e["kind"] == "trouble"]
     counts = Counter(f"fault: {event['name']}" for event in others if event["kind"] == "fault")
     counts["faults"] = counts.total()
+    counts["tasks run on tours"] = sum(e["tasks"] for e in others if e["kind"] == "leg")
     disks_read = Counter(event["label"] for event in others if event["kind"] == "disk read")
     for name, own in sorted(by_job.items()):
         if not any(event["kind"] == "job" for event in own):
@@ -313,14 +327,16 @@ def _was_adopted(job, attempt):
     """It counted, though it was still running when its run ended."""
     end = job.ended.get(attempt["run"])
     outlived = end and attempt["time"] + attempt.get("seconds", 0) > end["time"]
-    is_known = job.plan["nonces"] == "random"
+    is_known = job.plan["nonces"] != "fixed"
     return bool(outlived and is_known and attempt["mark"] in job.visible.get(_call(attempt), ()))
 
 
 def _count(job):
+    reports = [end["report"] for end in job.ended.values() if end["report"]]
     return {
+        "calls that ran ahead, in last runs": sum(r.get("ahead: adopted", 0) for r in reports),
         "attempts adopted": sum(_was_adopted(job, one) for one in job.attempts),
-        "tasks revoked": sum(len(batch.get("revoked", ())) for batch in job.batches),
+        "tasks revoked": _revoked(job),
         "glimpses": len(job.of["glimpse"]),
         "results seen early": len(_results(p for one in job.of["glimpse"] for p in one["files"])),
         "jobs": 1,

@@ -133,6 +133,7 @@ def _describe(batch):
         "done": [task for task, fingerprint in tasks if fingerprint],  # Failures have none.
         "fingerprints": [fingerprint for _, fingerprint in tasks if fingerprint],
         "revoked": batch.revoked,
+        "renamed": batch.renamed,
         "redone": [task for unit in batch.units for task, _ in unit.redone],
     }
 

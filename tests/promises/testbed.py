@@ -80,10 +80,10 @@ class Member:
         self.volume = None  #: What is mounted on the drive, if it can lose power.
         self._popen = None
 
-    def start(self):
+    def start(self, *options):
         testbed = self._testbed
         words = [self.role, "--cluster", testbed.cluster, "--name", self.name]
-        words += ["--data-dir", self.disk]
+        words += ["--data-dir", self.disk, *options]
         if self.role == "node":
             words += ["--slots", str(testbed.slots), "--memory", "4GB"]
             words += ["--host", self.address, "--machine", self.drive.name]

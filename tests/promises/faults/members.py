@@ -7,9 +7,11 @@ import signal
 import time
 from pathlib import Path
 
+import psutil
+
 from tests.promises.faults.scripts import stop_script
 from tests.promises.faults.turn import fault
-from tests.promises.testbed import copy_disk, send
+from tests.promises.testbed import await_recovery, copy_disk, descendants, is_alive, send
 
 
 def bounce(turn, members, harm=lambda: None):
@@ -64,6 +66,35 @@ def stop_member(turn):
     member.start()
     if member.role == "head":
         turn.testbed.await_ready(turn.testbed.heads)
+
+
+@fault(4, "testbed")
+def kill_kept_member(turn):
+    """It has a keeper, as under `tessel up`, which has to start it again each time."""
+    member = turn.pick([turn.node, turn.node, turn.node, turn.head])()
+    member.kill()
+    member.start("--restart")
+    pids = [member.process.pid]
+
+    def is_back():
+        status = turn.testbed.status()
+        states = [one for one in status["heads"] + status["nodes"] if one["name"] == member.name]
+        children = {child.pid for child in descendants(member.process, recursive=False)}
+        new = [one["pid"] for one in states if one["ready"] and one["pid"] in children - {*pids}]
+        pids.extend(new)
+        return new
+
+    await_recovery(is_back, f"{member.name} to start with a keeper")
+    for _ in range(turn.random.randint(1, 3)):
+        time.sleep(3 * turn.random.random())
+        turn.strike(member.name)
+        os.kill(pids[-1], turn.pick([signal.SIGKILL, signal.SIGKILL, signal.SIGSEGV]))
+        await_recovery(is_back, f"its keeper to start {member.name} again")
+    last = psutil.Process(pids[-1])
+    member.kill(alone=True)
+    await_recovery(lambda: not is_alive(last), f"{member.name} to follow its keeper")
+    member.start()
+    turn.testbed.await_ready([member])
 
 
 @fault(1, "testbed")

@@ -4,6 +4,9 @@ A mark reads `CALL:TRUTH~NONCE`. The truth depends only on the call and on its i
 must equal the oracle's. The nonce is new on every attempt, and each attempt logs the marks that it
 read, so the whole ancestry of anything that a script sees can be traced.
 
+A task that writes a log cannot run ahead of its call. So with *dated* nonces, which hold the run
+and the time, attempts print their events instead. Those that are discarded then leave no trace.
+
 Settings come from the environment, because an argument that changed would stop a resume.
 """
 
@@ -15,6 +18,8 @@ import time
 
 MARK = re.compile(r"(\d+):[0-9a-f]{12}~([0-9a-f]{12})")
 LONG_SECONDS = 1
+_PRINTED = re.compile(r"^attempt (\d+:\w{12}~(\w{2})(\w{10})) (.*)\n", re.MULTILINE)
+_DATED_MS = 16**10
 
 
 def setting(key):
@@ -53,9 +58,11 @@ def without_nonces(text):
 def attempt(call, inputs, seconds=0):
     """Log an attempt that has read `inputs`, spend its time, and return its mark."""
     truth = hashlib.sha256(without_nonces(f"{call} {inputs}").encode()).hexdigest()[:12]
-    nonce = os.urandom(6).hex() if setting("NONCES") == "random" else truth
-    mark = f"{call}:{truth}~{nonce}"
-    note("attempt", mark=mark, inputs=inputs, seconds=seconds)
+    mark = f"{call}:{truth}~{_nonce(truth)}"
+    if setting("NONCES") == "dated":
+        print("attempt", mark, json.dumps([seconds, inputs]))
+    else:
+        note("attempt", mark=mark, inputs=inputs, seconds=seconds)
     if not setting("HISTORY"):
         print("task", mark, *inputs)
     if seconds >= LONG_SECONDS:
@@ -63,6 +70,21 @@ def attempt(call, inputs, seconds=0):
     if seconds and not is_oracle():  # The oracle need not wait.
         time.sleep(seconds)
     return mark
+
+
+def _nonce(truth):
+    if setting("NONCES") == "dated":
+        return f"{int(setting('RUN')):02x}{int(time.time() * 1000) % _DATED_MS:010x}"
+    return os.urandom(6).hex() if setting("NONCES") == "random" else truth
+
+
+def printed_attempts(text, printed_at):
+    """Yield the events of the attempts that a job with dated nonces has printed."""
+    for mark, run, at, rest in _PRINTED.findall(text):
+        seconds, inputs = json.loads(rest)
+        when = printed_at - (printed_at * 1000 - int(at, 16)) % _DATED_MS / 1000
+        event = {"mark": mark, "run": int(run, 16), "time": when}
+        yield event | {"seconds": seconds, "inputs": inputs}
 
 
 def pack(mark, size):

@@ -1,7 +1,7 @@
 """An ordinary script that uses every mode on objects and files: `mixed.py SEED CALLS ...`.
 
-The last four arguments weigh these among its moves: rings, undeclared files, uses of what is
-pending, and what is large or long.
+The further arguments weigh these among its moves: rings, undeclared files, uses of what is
+pending, what is large or long, ensembles, and loops that wait.
 
 It waits for a line of input before it ends, so that the ledger can be read while it still exists.
 """
@@ -213,6 +213,32 @@ def toil(call, seconds, path: WriteFile, seen: Accumulate[list], state: ReadWrit
     seen.append(mark)
     state["data"] = array(mark, len(state["data"]))
     print("toiled", mark)
+
+
+@task
+def advance(call, seconds, state: ReadWrite[np.ndarray], history: WriteFile):
+    mark = attempt(call, [unpack(state)], seconds)
+    state[:] = array(mark, len(state))
+    Path(history).write_bytes(pack(mark, 2_000))
+    if call % 5 == 0:
+        print("advanced", mark)
+
+
+@task
+def restart(call, seconds, path: ReadWriteFile):
+    data = Path(path).read_bytes()
+    Path(path).write_bytes(pack(attempt(call, [unpack(data)], seconds), len(data)))
+
+
+@task
+def diagnose(call, total: Accumulate[dict], seen: Accumulate[list], history: ReadFile):
+    seen.append(attempt(call, [unpack(Path(history).read_bytes())]))
+    total["sum"] += (-1.1) ** (call % 97)
+
+
+def is_rare(mark):
+    """True for a quarter of the calls, whichever attempt made the mark."""
+    return mark.partition(":")[2][0] in "0123"
 
 
 @task
@@ -428,6 +454,64 @@ class Program:
             grow(*self.timed(), "growing", "tape.bin")
         self.keep(load_folder(*self.timed(), "growing"))
 
+    def ensemble(self):
+        """Members whose steps are long enough for tours. Some keep their state in a file."""
+        size = self.random.choice([100, 9_000, 200_000, 1_200_000])
+        members, years = self.random.randint(8, 20), self.random.randint(4, 7)
+        states = [combine(self.call(), 0, size, [self.take()]) for _ in range(members)]
+        paths = [tessel.scratch("restart.bin") for _ in range(members // 4)]
+        for path, state in zip(paths, states, strict=False):
+            save(self.call(), 0, size, path, state)
+        steps = [(member, year) for member in range(members) for year in range(years)]
+        if self.random.random() < 0.3:
+            steps.sort(key=lambda step: step[1])
+        for member, _ in steps:
+            seconds = self.random.choice([0.1, 0.2, 0.2, 0.5])
+            if member < len(paths):
+                restart(self.call(), seconds, paths[member])
+            else:
+                advance(self.call(), seconds, states[member], "history.bin")
+                diagnose(self.call(), self.total, self.seen, "history.bin")
+        states += [load(*self.timed(), path) for path in paths]
+        self.keep(self.combine(states))
+
+    def turns(self, calls):
+        """Number each turn's calls beforehand, since a scout skips the end of a turn."""
+        first, count = self.calls + 1, self.random.randint(8, 20)
+        self.calls += calls * count
+        seconds = [self.random.choice([0.05, 0.1, 0.2, 0.5]) for _ in range(count)]
+        return list(zip(range(first, self.calls + 1, calls), seconds, strict=True))
+
+    def screening(self):
+        """Some results lead to another call, and some change what later turns are given."""
+        source, best, is_carried = self.take(), self.take(), self.random.random() < 0.3
+        for call, seconds in self.turns(2):
+            result = tessel.sync(measure(call, seconds, best if is_carried else source))
+            print("screened", result["mark"])
+            if is_rare(result["mark"]):
+                best = combine(call + 1, seconds, 40_000, [result["data"], source])
+        self.keep(best)
+
+    def sweep(self):
+        """Each turn writes the model's settings, runs it, and reads its output."""
+        os.makedirs("run", exist_ok=True)
+        shutil.copy("input.bin", "run/restart.bin")
+        for call, seconds in self.turns(1):
+            Path("run/settings.txt").write_text(f"sweep {call}")
+            simulate(call, seconds, 3_000, "run")
+            print("swept", unpack(Path("run/result.bin").read_bytes()))
+            os.remove("run/result.bin")
+
+    def converging(self):
+        """Each member is stepped until its state says that it may stop."""
+        for first, seconds in self.turns(4):
+            state = array(f"member{first}", 9_000)
+            for call in range(first, first + 4):
+                advance(call, seconds, state, "history.bin")
+                if is_rare(unpack(tessel.sync(state))):
+                    break
+            print("converged", unpack(state))
+
     def supply(self):
         self.keep(tessel.put(array(f"supplied{self.calls}", self.size())))
         print("supplied after call", self.calls)
@@ -454,15 +538,17 @@ class Program:
                 except ValueError as error:
                     self.show("refused", error.args[0])
 
-    def run(self, calls, rings, undeclared, pending=0, bulk=0):
+    def run(self, calls, rings, undeclared, pending=0, bulk=0, members=0, loops=0):
         moves = [self.objects, self.chain, self.renamed, self.fan_out, self.accumulate]
         moves += [self.files, self.scratch, self.supply, self.look, self.views, self.ring]
         moves += [self.undeclared, self.pending_values, self.pending_paths]
         moves += [self.run_directory, self.rows]
         moves += [self.keep_result, self.long_tasks, self.large_sums, self.growing]
+        moves += [self.ensemble, self.screening, self.sweep, self.converging]
         weights = [16, 3, 4, 1, 4, 5, 2, 1, 1.5, 2, rings, undeclared]
         weights += [pending, pending, pending / 2, pending / 4]
         weights += [4 * bulk, 0.6 * bulk, 0.6 * bulk, 2 * bulk]
+        weights += [members, loops / 2, loops / 4, loops / 4]
         while self.calls < calls:
             moves[self.random.choices(range(len(moves)), weights)[0]]()
         tessel.barrier()
