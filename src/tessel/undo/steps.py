@@ -6,6 +6,7 @@ first log covers it as it does any other, and it needs no recovery of its own.
 """
 
 import itertools
+import mmap
 import os
 from collections.abc import Callable, Collection, Mapping
 from functools import partial
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tessel.intercept import observer
+from tessel.intercept.layout import HEAD_BYTES
 from tessel.undo import (
     applying,
     asides,
@@ -50,9 +52,17 @@ class Steps:
     def __init__(self, run: LoggedRun, notify: Notify) -> None:
         self._run, self._notify = run, notify
         self._log = Log(f"{run.folder}/steps")
+        with open(self._log.file, "rb") as file:
+            head = mmap.mmap(file.fileno(), HEAD_BYTES, access=mmap.ACCESS_READ)
+        self._head = memoryview(head).cast("q")
         self._released = 0  # The length of the records that nothing can go back to.
         self._undone: set[int] = set()  # Where those end that have been undone.
         self._numbers = itertools.count()
+
+    @property
+    def has_records(self) -> bool:
+        """Whether `release` may have anything to do."""
+        return self._head[Head.LENGTH] > self._released
 
     def release(self, mark: int) -> None:
         """Free the before-images that only marks before this one need."""
