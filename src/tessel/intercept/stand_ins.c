@@ -190,6 +190,25 @@ void show_stand_in(Place *place) {
     errno = error;
 }
 
+static void show_if_inside(const char *name, unsigned flags, void *folder) {
+    size_t length = strlen(folder);
+    if (!(flags & OCCUPIED) || strncmp(name, folder, length) || strrchr(name, '/') != name + length)
+        return;
+    Place place = {.side = PRIVATE, .flags = flags};
+    place.name = stpcpy(place.private, view_root());
+    strcpy(place.name, name);
+    if (!status_of(place.private, &place.status))
+        show_stand_in(&place);
+}
+
+/* Before a folder is listed, which is a look at every name in it. */
+void show_stand_ins_in(const Place *folder) {
+    int error = errno;
+    if (folder->side != OUTSIDE && has_event(HOLDS_OLD_FILE, folder->name))
+        each_flagged(show_if_inside, folder->name);
+    errno = error;
+}
+
 /* The task has read, moved or linked what is there. */
 void want_old_file(const Place *place) {
     if (is_open_question(place) && place->status.st_mode)
