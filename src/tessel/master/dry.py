@@ -134,7 +134,8 @@ class DryMaster:
             case Stage(_, due):
                 for version in due:
                     send(Staged(version))
-            case script.Try(request, _, trial):  # With none, it asks if inputs are kept.
+            case script.Try(request, ticket, trial):  # With none, it asks if inputs are kept.
+                forecaster.tried.update(() if trial else [ticket])
                 send(script.Tried(request, b"" if trial else b"1", message.is_aside))
             case script.Measure(request):
                 send(script.Values(request, 0, [_ENDLESS_ROOM]))
@@ -162,7 +163,7 @@ class DryMaster:
                 [*islice(forecaster.take_reporting(), _MESSAGE_REPORTS)]
             )
             forecaster.unretired += (report.ticket for report in reports if report.uses)
-            settled = graph.tasks.ticket[graph.reporting[0] if graph.reporting else graph.count]
+            settled = graph.tasks.ticket[graph.reporting.first(graph.count)]
             progress = script.Progress(settled, [], graph.cost(1, graph.count))
             if reports or progress != self._progress:
                 self._progress = progress

@@ -4,7 +4,6 @@ It has a graph of its own, and nothing that could append to the ledger or give a
 call that would run counts as settled, with no outputs, so that the script gets as far as it can.
 """
 
-import heapq
 from array import array
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
@@ -47,6 +46,7 @@ class Forecaster:
         resume.on_refusal, self.notes = self._will_run, resume.notes
         self.loans: dict[int, Loan] = {}  #: The user's files that stand for versions.
         self.unretired: deque[int] = deque()  #: Tickets of reported tasks with undeclared files.
+        self.tried: set[int] = set()  #: Tickets of skipped calls that a kept worker has to run.
         self._lent = Allocator(nodes.lent_pack(job.epoch))
         self._reasons = {"": 0}
         self._why = array("I", [0])  # By task: one of those, or 0 if it is skipped.
@@ -84,7 +84,7 @@ class Forecaster:
         self._take_back(map(producer.__getitem__, message.given), used)
         self._take_back(map(producer.__getitem__, message.starts), _OTHER_STATE)
         while self.unretired:
-            heapq.heappush(self.graph.reporting, producer[self.unretired.pop()])
+            self.graph.reporting.add(producer[self.unretired.pop()])
 
     def retire(self, ticket: int) -> None:
         while self.unretired and self.unretired[0] < ticket:
@@ -93,7 +93,8 @@ class Forecaster:
     def take_reporting(self) -> Iterator[int]:
         """Yield the skipped tasks that have reports, in program order."""
         while self.graph.reporting:
-            if not self._why[task := heapq.heappop(self.graph.reporting)]:
+            self.graph.reporting.discard([task := self.graph.reporting.first(self.graph.count)])
+            if not self._why[task]:
                 yield task
 
     def would_run(self, task: int) -> bool:
@@ -118,7 +119,18 @@ class Forecaster:
                     line.running[reasons[why]] = line.running.get(reasons[why], 0) + calls
                 else:
                     line.skipped += calls
+        for task in self._repeated_for_trials():
+            site, kind = graph.tasks.site[task], graph.tasks.kind[task]
+            lines[graph.sites[site], graph.kinds[kind].name].tried += 1
         return Forecast(list(lines.values()), stop, len(self.unretired))
+
+    def _repeated_for_trials(self) -> list[int]:
+        """A function's first calls are tried after all earlier tried ones; see `core.trials`."""
+        graph = self.graph
+        firsts = (task for task in graph.early if self._why[task])
+        untried = (task for task in firsts if not graph.kinds[graph.tasks.kind[task]].is_stateless)
+        last, tried = max(untried, default=0), map(graph.versions.producer.__getitem__, self.tried)
+        return [task for task in tried if task < last and not self._why[task]]
 
     def _would_change(self, version: int) -> bool:
         producer = self.graph.versions.producer[version] if version > 0 else 0
