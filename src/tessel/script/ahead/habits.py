@@ -8,6 +8,7 @@ from dataclasses import dataclass
 _MOST_SCORE, _STRIKE = 64, 2
 _IDLE_TURNS = 4  # They earn a chain its first new try. Each further try takes four times as many.
 _LEAST_PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS = 0.05, 60.0
+_MOST_EXCUSES, _EXCUSES_A_HIT = 3, 0.25
 _LEAST_WASTE = 4  # Attempts from one line.
 _MEMORY = 256  # Calls from one line, after which the older ones count half.
 
@@ -35,12 +36,21 @@ class Habit:
     retries: int = 0
     unsampled: int = 0  #: Waits that no spine could be carried through, for want of earlier values.
     wrong_finishers: int = 0
-    excuses: int = 2  #: For wrong turns that follow a change to the process, such as an import.
+    excuses: float = _MOST_EXCUSES
     pause: float = 0.0  #: Seconds. It grows with each spine that has been of no use.
     paused_until: float = 0.0
 
     def credit(self) -> None:
         self.score, self.pause = min(self.score + 1, _MOST_SCORE), self.pause / 2
+        self.excuses = min(max(self.excuses, 0) + _EXCUSES_A_HIT, _MOST_EXCUSES)
+
+    def excuse(self) -> bool:
+        """Say whether a change to the process may be blamed for a wrong turn, and not the rung.
+
+        Libraries fill their caches now and then, but some do so in every turn.
+        """
+        self.excuses -= 1
+        return self.excuses >= 0
 
     def strike(self) -> bool:
         """Scouts have got one of its turns wrong. Return whether it climbs."""

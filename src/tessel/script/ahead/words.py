@@ -13,6 +13,7 @@ class Word(enum.IntEnum):
     DONE = 1  #: The script's own spine ends, with calls made in so many turns.
     #: The digest of the first call of the loop's next turn, if the present one is left, or carried.
     LEFT, CARRIED = 2, 3
+    CHANGED = 4  #: The rest of a turn changes the process, and a lookout goes on as the spine.
 
 
 def write(word: Word, habit: int, count: int = 0) -> ahead.Word:
