@@ -40,6 +40,17 @@ EAGER_TOURS = """
         tours.Tours.on_leg = on_leg
         tours.LEAST_CORES, tours._LEAST_LINKS_A_SECOND, tours._SHORTEST_LINK_SECONDS = 1, 1, 0.03
 """
+COUNTED_TWINS = """
+        import os
+        from tessel.core import twins
+
+        def take_over(self, race, original=twins.Twins._take_over):
+            with open(os.environ["PROMISES_HISTORY"] + "/twins.jsonl", "a") as won:
+                won.write('{"kind": "twin"}\\n')
+            original(self, race)
+
+        twins.Twins._take_over = take_over
+"""
 IN_MASTER = """
     import sys
 
@@ -71,6 +82,7 @@ def parse():
     add("--large", action="store_true", help="bundle work and fold ledgers, as in a large job")
     add("--tours", action="store_true", help="ensembles, whose members are stepped on the nodes")
     add("--ahead", action="store_true", help="loops that wait, with run-ahead")
+    add("--twins", action="store_true", help="tasks write no log, and so can get twins")
     add("--local", action="store_true", help="first copies go with their nodes; no other disk does")
     add("--heads", type=int, choices=(1, 3), default=3, help="1: SQLite. 3: etcd and TLS")
     add("--nodes", type=int, default=6, help="at least 3")
@@ -99,12 +111,15 @@ def run_load(given, history, cluster, testbed=None):
         load.fixed["pending"] = 0
     if given.tours:
         load.fixed["members"], load.windows = 4, WINDOWS[-2:]
+    if given.ahead or given.twins:
+        load.fixed["nonces"] = "dated"
     if given.ahead:
-        load.fixed |= {"loops": 8, "nonces": "dated"}
+        load.fixed["loops"] = 8
         load.env["TESSEL_AHEAD"] = "1"
-    if given.large or given.tours:
+    if given.large or given.tours or given.twins:
         site = EAGER_MASTER + EAGER_FOLDS if given.large else IN_MASTER
-        write_files(given.folder, {"site/sitecustomize.py": site + EAGER_TOURS * given.tours})
+        site += EAGER_TOURS * given.tours + COUNTED_TWINS * given.twins
+        write_files(given.folder, {"site/sitecustomize.py": site})
         load.env["PYTHONPATH"] = str(given.folder / "site")
     wanted = set(given.only or FAULTS).difference(given.skip, DISK_LOSSES if given.local else ())
     names = [name for name in possible_faults(testbed) if name in wanted]
@@ -133,6 +148,9 @@ def run_on_testbed(given, history):
         testbed.await_ready(testbed.members)
         run_load(given, history, testbed.cluster, testbed)
         testbed.await_ready(testbed.members)
+        if any(event["kind"] == "records lost" for event in read_events(history.folder)):
+            # An old disk may have brought back jobs that the heads no longer know to have ended.
+            await_recovery(testbed.discard_jobs, "the forgotten jobs to be discarded")
         disks = [node.disk / "packs-1" for node in testbed.nodes]
         await_recovery(lambda: not any(map(os.listdir, disks)), "ended jobs' data to be erased")
         for member in testbed.members:

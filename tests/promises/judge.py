@@ -300,6 +300,7 @@ def judge(events, *, logs_lost=False):
     counts = Counter(f"fault: {event['name']}" for event in others if event["kind"] == "fault")
     counts["faults"] = counts.total()
     counts["tasks run on tours"] = sum(e["tasks"] for e in others if e["kind"] == "leg")
+    counts["twins that took over"] = sum(event["kind"] == "twin" for event in others)
     disks_read = Counter(event["label"] for event in others if event["kind"] == "disk read")
     for name, own in sorted(by_job.items()):
         if not any(event["kind"] == "job" for event in own):
