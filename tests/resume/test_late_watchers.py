@@ -3,12 +3,15 @@
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from tessel.system.renames import identity_of
+from tessel.undo import seals, watcher
+from tessel.undo.jobs import Index
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
-from tests.support.stores import watcher_of
+from tests.support.stores import kill_with_watcher, watcher_of
 
 SOURCE = """
     import os, sys, time, tessel
@@ -32,8 +35,8 @@ def stop_and(command, top, has_noticed):
     write_files(top / "study", {SCRIPT: SOURCE, "state": "0"})
     with EMBEDDED.start(top / "study", stdin=str(top / "gate")) as running:
         running.wait_for(lambda: "waiting" in running.stderr, "the update")
-        run, watcher = watcher_of(running)
-        os.kill(watcher, signal.SIGSTOP)
+        run, pid = watcher_of(running)
+        os.kill(pid, signal.SIGSTOP)
         try:
             (top / "gate").touch()
             assert running.wait() == 1
@@ -41,7 +44,7 @@ def stop_and(command, top, has_noticed):
                 os.symlink("clock", f"{run}/ended")
             subprocess.run(command, shell=True, cwd=top, check=True)
         finally:
-            os.kill(watcher, signal.SIGCONT)
+            os.kill(pid, signal.SIGCONT)
 
 
 @pytest.mark.parametrize(
@@ -58,4 +61,42 @@ def test_a_copy_is_known_and_resumes_unasked(command, copy, source, has_noticed,
     refusal = EMBEDDED.run(tmp_path / copy)
     assert refusal.status and "--moved-from" in refusal.stderr, str(refusal)
     outcome = EMBEDDED.run(tmp_path / copy, options=["--moved-from", source])
+    assert (outcome.status, outcome.files["state"][1]) == (0, b"0+"), str(outcome)
+
+
+MOVED_MEANWHILE = """
+    import os, sys, time, tessel
+
+    @tessel.task
+    def step(path: tessel.ReadWriteFile, gate):
+        while not os.path.exists(gate):
+            time.sleep(0.01)
+        with open(path, "a") as file:
+            file.write("+")
+
+    step("state", tessel.untracked(sys.argv[1]))
+"""
+
+
+def test_files_that_the_watcher_put_back_before_the_move_are_no_strangers(tmp_path, monkeypatch):
+    study, moved, gate = tmp_path / "study", tmp_path / "moved", tmp_path / "gate"
+    write_files(study, {SCRIPT: MOVED_MEANWHILE, "state": "0"})
+    with EMBEDDED.start(study, args=[str(gate)]) as running:
+        running.wait_for((study / "state").is_symlink, "the file to be set aside")
+        folder = Path(watcher_of(running)[0])
+        kill_with_watcher(running)
+    (folder / "ended").touch()
+
+    def make_and_move(*args, make=seals.make):
+        seal = make(*args)
+        if study.exists():
+            study.rename(moved)
+        return seal
+
+    monkeypatch.setattr(seals, "make", make_and_move)
+    directory = os.open(study, os.O_PATH)
+    watcher._seal(Index.load(str(folder.parent)).logged()[0], f"/proc/self/fd/{directory}")
+    os.close(directory)
+    gate.touch()
+    outcome = EMBEDDED.run(moved, args=[str(gate)])
     assert (outcome.status, outcome.files["state"][1]) == (0, b"0+"), str(outcome)

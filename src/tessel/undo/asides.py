@@ -69,8 +69,11 @@ def log_unrecorded(run: LoggedRun) -> None:
         run.log.append(lost)
 
 
-def put_back(run: LoggedRun) -> set[str]:
-    """Do so after a run's end, as a change of that run. Return the paths that may have changed."""
+def put_back(run: LoggedRun, done: set[str]) -> set[str]:
+    """Do so after a run's end, as a change of that run. Return the paths that may have changed.
+
+    `done` collects them as the run knew them, in case the folder moves and this is called again.
+    """
     noted = {run.relocate(path): (path, item) for path, item in run.noted(LIST)}
     items = {path: run.relocate(item) for path, (_, item) in noted.items()}
     back = {
@@ -85,13 +88,14 @@ def put_back(run: LoggedRun) -> set[str]:
             Record(Kind.MOVED, noted[path][1], status.st_ino, other=noted[path][0], state=BEGUN)
             for path, status in back.items()
         )
+    done.update(noted[path][0] for path in back)
     for path in back:
         with suppress(PermissionError):
             if is_placeholder(path) and files.is_folder(items[path]):
                 os.unlink(path)
             os.rename(items[path], path)
     follow_renames(run)
-    return set(back)
+    return set(map(run.relocate, done))
 
 
 def waiting(run: LoggedRun) -> dict[str, str]:

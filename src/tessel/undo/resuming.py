@@ -213,7 +213,7 @@ def sealed(run: LoggedRun) -> Seal:
     if is_restored and not run.is_copy and not files.exists(f"{run.folder}/ended"):
         raise finding.stale(run.index)  # It was copied while the run was alive.
     room.release(run)
-    seal = seals.make(run)
+    seal = seals.make(run, set())
     run.log.sync()
     seals.save(run, seal)
     tidying.sweep(run)

@@ -109,7 +109,8 @@ def last_active_ns(run: LoggedRun) -> int:
     return sealed.st_mtime_ns if sealed else max(_last_beat(run), run.log[Head.LEASE])
 
 
-def make(run: LoggedRun) -> Seal:
+def make(run: LoggedRun, put_back: set[str]) -> Seal:
+    """`put_back` is empty at first; see `asides.put_back`."""
     ended = files.status_of(f"{run.folder}/ended")
     own_until = end = ended.st_mtime_ns if ended else max(_last_beat(run), run.log[Head.LEASE])
     foreign = set[str]()
@@ -118,7 +119,7 @@ def make(run: LoggedRun) -> Seal:
         own_until = min(end, max(inspected_ns, run.entry.began_ns, run.log[Head.LEASE]))
         foreign.update(map(run.relocate, others))
         asides.log_unrecorded(run)
-    restored = asides.put_back(run)
+    restored = asides.put_back(run, put_back)
     seal = Seal(run.index.directory, run.index.folder, end, run.log.whole_bytes())
     seal.is_late, records = not ended, run.records()
     if has_lost_writes:
