@@ -1,5 +1,6 @@
 """`tessel drain` of nodes that cannot simply hand their data on."""
 
+import asyncio
 import os
 import shutil
 import signal
@@ -7,6 +8,9 @@ import signal
 import psutil
 import pytest
 
+from tessel.cli.survey import all_jobs
+from tessel.master import caretaker
+from tessel.net.cluster import Cluster
 from tests.cluster.heads import is_alive, kill, members, refusal
 from tests.cluster.test_scripts import assert_finishes, paused_script
 from tests.support.clusters import running_cluster
@@ -114,3 +118,21 @@ def test_nothing_is_drained_by_records_that_the_nodes_know_to_be_old(tmp_path):
         assert "have lost records" in refusal(
             "drain", "--cluster", cluster.folder, "node0", "node1"
         )
+
+
+def test_a_run_that_begins_during_a_repair_is_not_taken_for_lost_records(tmp_path, monkeypatch):
+    source = "import os, tessel\nfor n in range(%d):\n    print(tessel.task(os.urandom)(n))\n1 / 0"
+
+    def run(count):
+        write_files(tmp_path / "work", {SCRIPT: source % count})
+        assert "ZeroDivisionError" in cluster.runner.run(tmp_path / "work").stderr
+
+    def run_first(*args, original=caretaker.Caretaker):
+        run(4)
+        return original(*args)
+
+    with running_cluster(tmp_path / "c") as cluster:
+        run(1)
+        [job] = all_jobs(cluster.folder)
+        monkeypatch.setattr(caretaker, "Caretaker", run_first)
+        assert not asyncio.run(caretaker.repair(Cluster(cluster.folder), job.id))

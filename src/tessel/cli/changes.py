@@ -207,7 +207,13 @@ def _has_two_copies(cluster: Cluster, job_id: str) -> bool:
         if job.state == "unknown":
             break
         if job.state != "running":
-            return asyncio.run(repair(cluster, job_id))
+            if asyncio.run(repair(cluster, job_id)):
+                break
+            if not any(
+                one.id == job_id and one.state == "running" for one in all_jobs(cluster.path)
+            ):
+                return False
+            continue
         short = job.insight.short_packs if job.insight else math.inf
         if was_whole and not short:  # Twice, since masters take a moment to hear of a death.
             break

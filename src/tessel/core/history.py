@@ -18,6 +18,13 @@ class History:
     def __init__(self) -> None:
         self._digests = array("Q", [0])  # By length.
 
+    @classmethod
+    def of(cls, entries: Iterable[bytes]) -> "History":
+        history = cls()
+        for entry in entries:
+            history.add(entry)
+        return history
+
     def __contains__(self, position: Position) -> bool:
         length, digests = position.length, self._digests
         return length < len(digests) and position.digest in (digests[length], 0)

@@ -30,7 +30,7 @@ from tessel.net.head_client import Fenced, HeadClient
 from tessel.net.loop import run_and_exit
 from tessel.protocol.accounts import Admission
 from tessel.protocol.heads import Admitted, ListAdmitted, Member, Overview, Survey
-from tessel.protocol.nodes import Attach, Attached, FromNode, Held
+from tessel.protocol.nodes import Attach, Attached, FromNode, Held, Position
 from tessel.protocol.wording import harmless
 from tessel.system.errors import ClusterError
 
@@ -54,7 +54,8 @@ class Caretaker:
         self._copies = Copies(extents, self.outbox)
         self._members: set[str] = set()
         self._history = History()
-        self.witness = ""  #: A node that has seen records which the heads have lost.
+        self.witness = ""  #: A node that has seen records which were not among these,
+        self.witnessed = Position()  #: and how far those went.
         for batch in read_batches(self._history.replay(entries)):
             load_packs(batch, extents, self._copies, now)
         # What a job leaves behind lives long, so it leaves most of the room to others.
@@ -77,7 +78,7 @@ class Caretaker:
 
     def on_attached(self, host: Host, message: Attached) -> None:
         if message.position not in self._history:  # Its later packs would pass for garbage.
-            self.witness = host.member.name
+            self.witness, self.witnessed = host.member.name, message.position
         self._copies.join(host, message.packs)
         self._copies.pass_on(message.position)
         if host.member.name in self._room:
@@ -134,6 +135,8 @@ async def repair(cluster: Cluster, job: str, *, gives_way: bool = False) -> bool
             working = caretaker.tick()
             if caretaker.witness:
                 dialer.hang_up()
+                if caretaker.witnessed in History.of(await heads.read(job)):
+                    return False  # A run has begun meanwhile, and its master does the repair.
                 raise ClusterError(
                     f"the heads have lost records of the job {job[:8]} that {caretaker.witness} has"
                     " seen, so its data cannot move; put their latest records back, or run"
