@@ -74,6 +74,9 @@ MOVED_MEANWHILE = """
         with open(path, "a") as file:
             file.write("+")
 
+    step("state", ".")
+    tessel.barrier()
+    print("updated", file=sys.stderr)
     step("state", tessel.untracked(sys.argv[1]))
 """
 
@@ -82,6 +85,7 @@ def test_files_that_the_watcher_put_back_before_the_move_are_no_strangers(tmp_pa
     study, moved, gate = tmp_path / "study", tmp_path / "moved", tmp_path / "gate"
     write_files(study, {SCRIPT: MOVED_MEANWHILE, "state": "0"})
     with EMBEDDED.start(study, args=[str(gate)]) as running:
+        running.wait_for(lambda: "updated" in running.stderr, "the first update")
         running.wait_for((study / "state").is_symlink, "the file to be set aside")
         folder = Path(watcher_of(running)[0])
         kill_with_watcher(running)
@@ -99,4 +103,4 @@ def test_files_that_the_watcher_put_back_before_the_move_are_no_strangers(tmp_pa
     os.close(directory)
     gate.touch()
     outcome = EMBEDDED.run(moved, args=[str(gate)])
-    assert (outcome.status, outcome.files["state"][1]) == (0, b"0+"), str(outcome)
+    assert (outcome.status, outcome.files["state"][1]) == (0, b"0++"), str(outcome)
