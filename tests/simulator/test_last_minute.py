@@ -11,8 +11,7 @@ from tessel.protocol.nodes import Gather, Run
 from tests.simulator import masters
 from tests.simulator.program import Call
 from tests.simulator.test_tours import story as story
-from tests.simulator.touring import eagerly
-from tests.simulator.world import simulate
+from tests.simulator.touring import eagerly, simulate_ensemble
 
 MEMBERS, YEARS = 18, 5
 
@@ -53,7 +52,7 @@ def test_the_promises_hold_with_gathering_and_resting(monkeypatch):
     monkeypatch.setattr(gathering, "REPLAY", mock.ANY)  # Every kind counts as one.
     monkeypatch.setattr(stragglers, "_FEW", 3)
     with eagerly(), mock.patch.object(gathering, "Gather", side_effect=Gather) as spy:
-        worlds = [simulate(seed, nodes=5) for seed in range(8)]
+        worlds = [simulate_ensemble(seed) for seed in range(8)]
     assert "finished" in [world.outcome for world in worlds] and spy.call_count > 5
 
 
