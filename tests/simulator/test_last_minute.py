@@ -7,11 +7,13 @@ import pytest
 
 from tessel.core import gathering, stragglers
 from tessel.node.session import Session
+from tessel.node.tours import Tours
 from tessel.protocol.nodes import Gather, Run
-from tests.simulator import masters
-from tests.simulator.program import Call
+from tests.simulator import calm, masters
+from tests.simulator.program import Call, Program
 from tests.simulator.test_tours import story as story
-from tests.simulator.touring import eagerly, simulate_ensemble
+from tests.simulator.touring import eagerly
+from tests.simulator.world import World, scaled_down
 
 MEMBERS, YEARS = 18, 5
 
@@ -48,12 +50,36 @@ def test_a_replay_runs_though_the_gathering_node_dies(story, monkeypatch):
     assert lacked
 
 
-def test_the_promises_hold_with_gathering_and_resting(monkeypatch):
-    monkeypatch.setattr(gathering, "REPLAY", mock.ANY)  # Every kind counts as one.
+@pytest.mark.parametrize("seed", range(6))
+def test_the_promises_hold_with_gathering_and_resting(monkeypatch, tmp_path, seed):
+    monkeypatch.setattr(gathering, "REPLAY", masters.KINDS[calm.READER].name)
     monkeypatch.setattr(stragglers, "_FEW", 3)
-    with eagerly(), mock.patch.object(gathering, "Gather", side_effect=Gather) as spy:
-        worlds = [simulate_ensemble(seed) for seed in range(8)]
-    assert "finished" in [world.outcome for world in worlds] and spy.call_count > 5
+    script, total = calm.Script(), []
+    for _ in range(40):
+        state = []
+        for _ in range(4):
+            state = script.call(calm.STEP, 0.3, state, (3000,))
+        total = script.call(calm.READER, 0.001, total + state + script.call(calm.LIFTED, 0.001))
+    spy = mock.patch.object(gathering, "Gather", side_effect=Gather)
+    with scaled_down(), eagerly(), spy as gather:
+        world = World(seed, tmp_path, nodes=5)
+        world.store_bytes = 10**9
+        world.program = Program([*script.steps, ("sync", total)], 10**9, varies=False)
+        world.play()
+    assert gather.called and world.faults.counts
+
+
+@pytest.mark.parametrize("may_be_stale", [False, True])
+def test_a_large_state_is_stored_if_its_reader_may_be_stale(story, monkeypatch, may_be_stale):
+    def hold(self, unit, finished, hold=Tours.hold):
+        finished.outcome.may_be_stale = may_be_stale
+        return hold(self, unit, finished)
+
+    monkeypatch.setattr(Tours, "hold", hold)
+    story.begin(12, 12, size=100_000)
+    story.finish()
+    checksums = story.world.run.master.graph.versions.checksum
+    assert all(checksums[2 * task] for task in range(1, 145)) == may_be_stale
 
 
 def chains_on(story, name):
