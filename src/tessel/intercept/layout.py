@@ -37,6 +37,7 @@ class Head(enum.IntEnum):
     REHEARSER = 15
     IS_FULL = 16
     KEEPS = 17
+    INSTALLED_CHANGES = 18
 
 
 def new_head() -> bytes:

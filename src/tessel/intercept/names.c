@@ -34,6 +34,8 @@ static int enter(Call *call, Site *site, int at, const char *path, int following
     if (site->is_tracked && head->fenced)
         return fail(EROFS);
     call->is_tracked |= site->is_tracked;
+    if (!error)
+        count_if_installed(site->path);
     return !error;
 }
 

@@ -45,6 +45,7 @@ typedef struct {
     int64_t rehearser; /* The script's process, if the run must do nothing that cannot be undone. */
     int64_t is_full;   /* The watcher's word: the store takes the room that the job needs. */
     int64_t keeps;     /* The next run may go on from the files, so outputs appear only when durable. */
+    int64_t installed_changes; /* See `count_if_installed`. */
     _Alignas(1024) char unkept[HEAD_BYTES - 1024]; /* The path that made it give up. */
 } Head;
 
@@ -301,6 +302,7 @@ void descriptor_link(int descriptor, char link[64]);
 int find_site(Site *site, int at, const char *path, int following);
 bool is_tracked_path(const char *path);
 void remember_folder(const char *path, uint64_t inode);
+void count_if_installed(const char *path);
 void add_rule(const char *prefix, bool is_tracked);
 Key key_of(const struct statx *status);
 Inode *find_inode(const struct statx *status);

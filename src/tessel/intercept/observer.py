@@ -99,6 +99,16 @@ def exempt(prefix: str) -> None:
     _library.tessel_log_add_rule(os.fsencode(prefix), False)
 
 
+def watch_installed(folders: Iterable[str]) -> None:
+    """From now on, count the script's and its programs' changes in these. Call it only once."""
+    for number, folder in enumerate(folders):
+        _library.tessel_log_watch_installed(number, os.fsencode(f"{folder}/"))
+
+
+#: Returns that count. It keeps the interpreter's lock, and so is quick.
+installed_changes = ctypes.PyDLL(None, handle=_library._handle).tessel_log_installed_changes
+
+
 def track(prefix: str) -> None:
     """End the exemption of a shorter prefix."""
     _library.tessel_log_add_rule(os.fsencode(prefix), True)

@@ -186,6 +186,26 @@ void add_rule(const char *prefix, bool is_tracked) {
     shared->rules++;
 }
 
+static Key key_of_installed(long number) { return (Key){RULE, number, 1}; }
+
+/* For `observer.py`. The numbers count from 0. */
+void tessel_log_watch_installed(int number, const char *prefix) {
+    if (strlen(prefix) < PATH_MAX && take_log_lock()) {
+        strcpy(slot_for(key_of_installed(number), strlen(prefix) + 1), prefix);
+        give_log_lock();
+    }
+}
+
+/* Before a change. */
+void count_if_installed(const char *path) {
+    const char *prefix;
+    for (long number = 0; !own_looks && (prefix = find_slot(key_of_installed(number))); number++)
+        if (!strncmp(path, prefix, strlen(prefix)) && !is_ignored(path))
+            head->installed_changes++;
+}
+
+long tessel_log_installed_changes(void) { return head ? head->installed_changes : 0; }
+
 Key key_of(const struct statx *status) {
     return (Key){INODE, (uint64_t)status->stx_dev_major << 32 | status->stx_dev_minor,
                  status->stx_ino,

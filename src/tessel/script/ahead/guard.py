@@ -11,12 +11,16 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from tessel import undo
+from tessel.intercept import observer
 from tessel.paths.hooks import unwatched
+from tessel.paths.names import parents
 from tessel.protocol import ahead
 from tessel.script.ahead.ending import end_scout, trace
 from tessel.script.ahead.link import AheadLink, ScoutLink, Wait
 from tessel.script.start import handlers
 from tessel.usercode.gating import turns
+from tessel.values import origin
+from tessel.values.software import installed_folders
 
 if TYPE_CHECKING:
     from tessel.script.ahead.forking import Forker
@@ -43,6 +47,7 @@ class Guard:
         self._link: AheadLink = link
         self._forker: Forker | None = None
         self._is_on, self.is_following = True, False
+        self._installed_changes = 0
         link.role = turns.listener = self
         os.register_at_fork(after_in_child=self._stop_listening)  # A scout's fork skips this.
         try:
@@ -62,6 +67,11 @@ class Guard:
                 self._forker.close()
 
     def on_call(self, call: "Call", frame: FrameType) -> int:
+        if self._installed_changes != (count := observer.installed_changes()):
+            # Nothing checks what a task reads of installed software.
+            self._installed_changes = count
+            self._link.say(ahead.Dismiss())
+            self._link.drop_promises()
         kind: int = self._tell("on_call", call, frame)
         return kind if self._is_in_scout() else call[0]
 
@@ -113,6 +123,8 @@ class Guard:
         with unwatched, undo.paused():
             from tessel.script.ahead.forking import Forker
 
+            checked = {"/dev", origin.directory, *parents(origin.directory)}
+            observer.watch_installed({*map(os.path.realpath, installed_folders())} - checked)
         self._forker = Forker(self._session, self._link, self._locks)
         return self._forker
 
