@@ -74,7 +74,7 @@ def make_guard() -> Guard:
     """Return a test that the state is still as it is now."""
     guard = Guard()
     guard.keep_entry(globals(), "_changes")
-    guard.expect_equal(directory, directory())
+    guard.expect_directory(directory())
     guard.expect_attribute(generators, "seeded", generators.seeded)
     EVERYTHING.keep(guard)
     return guard

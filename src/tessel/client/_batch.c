@@ -7,7 +7,9 @@
 
 typedef struct {
     PyObject_HEAD
-    PyObject *calls;
+    PyObject *calls, *given, *marks, *routine;
+    unsigned long caller;
+    Py_ssize_t calls_before;
     Py_ssize_t submitted, next_ticket, taken, flush_at;
     Py_ssize_t call_cost, input_cost, output_cost, most_bytes;
 } Batch;
@@ -18,12 +20,36 @@ static int call_method(Batch *self, const char *name) {
     return result ? 0 : -1;
 }
 
+/* Do as `Drops.before_call`. It nearly always has only to add the mark 0. */
+static int mark_going_on(Batch *self, unsigned long thread) {
+    PyObject *exception = PyErr_GetHandledException();
+    Py_XDECREF(exception);
+    if (exception != NULL || PyLong_AsUnsignedLong(PyList_GET_ITEM(self->routine, 0)) != thread) {
+        return PyErr_Occurred() ? -1 : call_method(self, "_before_call");
+    }
+    PyObject *zero = PyLong_FromLong(0), *result = PyObject_CallOneArg(self->marks, zero);
+    Py_DECREF(zero);
+    Py_XDECREF(result);
+    return result ? 0 : -1;
+}
+
 static PyObject *submit(Batch *self, PyObject *const *args, Py_ssize_t count) {
-    if (count != 5 || self->calls == NULL || !PyBytes_Check(args[2]) || !PyList_Check(args[3])) {
+    if (count != 5 || self->routine == NULL || !PyBytes_Check(args[2]) || !PyList_Check(args[3])) {
         return PyErr_Format(PyExc_TypeError, "wrong arguments for submit");
     }
     Py_ssize_t size = PyBytes_GET_SIZE(args[2]), outputs = PyLong_AsSsize_t(args[4]);
-    if (PyErr_Occurred() || (self->taken >= self->flush_at && call_method(self, "_make_room") < 0)) {
+    unsigned long thread = PyThread_get_thread_ident();
+    if (PyErr_Occurred() || mark_going_on(self, thread) < 0) {
+        return NULL;
+    }
+    self->caller = thread;
+    self->calls_before = self->submitted;
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(args[3]); at++) {
+        if (PySet_Add(self->given, PyList_GET_ITEM(args[3], at)) < 0) {
+            return NULL;
+        }
+    }
+    if (self->taken >= self->flush_at && call_method(self, "_make_room") < 0) {
         return NULL;
     }
     if (size > self->most_bytes) {
@@ -51,6 +77,26 @@ static PyObject *submit(Batch *self, PyObject *const *args, Py_ssize_t count) {
     return PyLong_FromSsize_t(ticket);
 }
 
+static PyObject *end_call(Batch *self, PyObject *unused) {
+    self->caller = 0;
+    Py_RETURN_NONE;
+}
+
+static PyObject *caller_of(Batch *self, void *unused) {
+    return self->caller ? Py_BuildValue("kn", self->caller, self->calls_before) : Py_NewRef(Py_None);
+}
+
+static PyObject *share_with_drops(Batch *self, PyObject *args) {
+    PyObject *given, *marks, *routine;
+    if (!PyArg_ParseTuple(args, "O!OO!", &PySet_Type, &given, &marks, &PyList_Type, &routine)) {
+        return NULL;
+    }
+    Py_XSETREF(self->given, Py_NewRef(given));
+    Py_XSETREF(self->marks, Py_NewRef(marks));
+    Py_XSETREF(self->routine, Py_NewRef(routine));
+    Py_RETURN_NONE;
+}
+
 static int initialize(Batch *self, PyObject *args, PyObject *keywords) {
     self->next_ticket = 1;
     Py_XSETREF(self->calls, PyList_New(0));
@@ -62,6 +108,9 @@ static int initialize(Batch *self, PyObject *args, PyObject *keywords) {
 
 static void dealloc(Batch *self) {
     Py_XDECREF(self->calls);
+    Py_XDECREF(self->given);
+    Py_XDECREF(self->marks);
+    Py_XDECREF(self->routine);
     Py_TYPE(self)->tp_free(self);
 }
 
@@ -74,7 +123,14 @@ static PyMemberDef members[] = {
     {NULL},
 };
 
-static PyMethodDef methods[] = {{"submit", (PyCFunction)submit, METH_FASTCALL}, {NULL}};
+static PyMethodDef methods[] = {
+    {"submit", (PyCFunction)submit, METH_FASTCALL},
+    {"end_call", (PyCFunction)end_call, METH_NOARGS},
+    {"_share_with_drops", (PyCFunction)share_with_drops, METH_VARARGS},
+    {NULL},
+};
+
+static PyGetSetDef getters[] = {{"_caller", (getter)caller_of}, {NULL}};
 
 static PyTypeObject BatchType = {
     PyVarObject_HEAD_INIT(NULL, 0).tp_name = "tessel.client._batch.Batch",
@@ -85,6 +141,7 @@ static PyTypeObject BatchType = {
     .tp_dealloc = (destructor)dealloc,
     .tp_members = members,
     .tp_methods = methods,
+    .tp_getset = getters,
 };
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.client._batch", NULL, -1};

@@ -91,7 +91,7 @@ class paused:
 
 
 #: Add this to a thread's count. Above 0, the paths that it misses are no looks of the script's.
-own_looks = _library.tessel_log_own_looks
+own_looks = ctypes.PYFUNCTYPE(None, ctypes.c_int)(("tessel_log_own_looks", _library))
 
 
 def exempt(prefix: str) -> None:

@@ -21,7 +21,7 @@ from tessel.paths.names import Names, parents
 from tessel.paths.operands import GONE
 from tessel.paths.publish import Publisher
 from tessel.paths.renamed import keeping_links
-from tessel.paths.repeats import Describe, Repeats
+from tessel.paths.repeats import Repeats, SitesPaths
 from tessel.paths.scratch import Scratch
 from tessel.paths.showing import Shower
 from tessel.paths.snapshots import Snapshots
@@ -160,9 +160,22 @@ class Files:
             finally:
                 observer.own_looks(-1)
 
-    def describer(self, paths: Paths) -> Describe:
-        """Return a function that does as `describe`, for a site whose paths may recur."""
-        return self._repeats.describer(paths, self.describe)
+    def describer(self, paths: Paths) -> SitesPaths:
+        """Return what does as `describe`, for a site whose paths may recur."""
+        return SitesPaths(paths, self.describe, self._repeats)
+
+    def commit_of_reader(self, guard: Guard) -> Callable[[int, int], None]:
+        """Return what does as `commit` for a call that writes no path, while the guard holds."""
+        guard.expect_false(self._snapshots, "met_database")
+        guard.expect_false(self, "_linked")
+        guard.expect_false(self, "_unneeded")
+        guard.expect_false(self._describer, "drawn")
+        history = self._history
+
+        def commit(ticket: int, end: int) -> None:
+            history.entered = ticket
+
+        return commit
 
     def commit(self, ticket: int, end: int) -> None:
         """Enter the writes of the call that was described last, whose versions stop at `end`."""

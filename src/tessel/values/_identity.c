@@ -92,8 +92,19 @@ static PyObject *install(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-/* Append the followed values in this one. Return whether it is an atom or a tuple of those. */
-static int collect(PyObject *item, PyObject *found, int depth) {
+/* The followed values that a search has met: a hash of their addresses, and perhaps a list. */
+typedef struct {
+    uint64_t mark;
+    PyObject *list;
+} Found;
+
+static uint64_t mixed_with(uint64_t mark, uint64_t more) {
+    mark = (mark ^ more) * 0x9E3779B97F4A7C15;
+    return mark ^ mark >> 29;
+}
+
+/* Note the followed values in this one. Return whether it is an atom or a tuple of those. */
+static int collect(PyObject *item, Found *found, int depth) {
     int is_followed = 0, is_literal = 1;
     if (PyFloat_CheckExact(item)) {
         return !isnan(PyFloat_AS_DOUBLE(item));
@@ -112,7 +123,10 @@ static int collect(PyObject *item, PyObject *found, int depth) {
                       (PyDateTime_CheckExact(item) && PyDateTime_DATE_GET_TZINFO(item) == Py_None);
     }
     if (is_followed && found != NULL) {
-        PyList_Append(found, item);
+        found->mark = mixed_with(found->mark, (uintptr_t)item);
+        if (found->list != NULL) {
+            PyList_Append(found->list, item);
+        }
     }
     return is_literal;
 }
@@ -131,32 +145,33 @@ static int visit_attribute(PyObject *item, void *found) {
     return visit_item(item, found);
 }
 
-static void add_batch(PyObject *batches, PyObject *found) {
-    uint64_t mark = 0;
-    PyObject *plain = Py_SIZE(found) ? PyList_New(0) : NULL, *mixed = plain ? PyList_New(0) : NULL;
-    for (Py_ssize_t at = 0; mixed != NULL && at < Py_SIZE(found); at++) {
-        PyObject *item = PyList_GET_ITEM(found, at);
+static void add_batch(PyObject *batches, Found found) {
+    PyObject *list = found.list;
+    PyObject *plain = Py_SIZE(list) ? PyList_New(0) : NULL, *mixed = plain ? PyList_New(0) : NULL;
+    for (Py_ssize_t at = 0; mixed != NULL && at < Py_SIZE(list); at++) {
+        PyObject *item = PyList_GET_ITEM(list, at);
         PyList_Append(PyTuple_Check(item) && !collect(item, NULL, 0) ? mixed : plain, item);
-        mark = (mark ^ (uintptr_t)item) * 0x9E3779B97F4A7C15;
-        mark ^= mark >> 29;
     }
-    PyObject *batch = mixed ? Py_BuildValue("KOO", (unsigned long long)mark, plain, mixed) : NULL;
+    PyObject *batch = mixed ? Py_BuildValue("KOO", (unsigned long long)found.mark, plain, mixed) : NULL;
     if (batch != NULL) {
         PyList_Append(batches, batch);
         Py_DECREF(batch);
     }
     Py_XDECREF(plain);
     Py_XDECREF(mixed);
-    Py_DECREF(found);
+    Py_DECREF(list);
 }
 
 static int is_sequence(PyObject *item) { return PyTuple_Check(item) || PyList_Check(item); }
 
-static PyObject *gather(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+/* Search a call's arguments and objects. Return a hash of all, and add to `batches` unless NULL. */
+static uint64_t search(PyObject *const *args, Py_ssize_t count, PyObject *batches) {
     if (count != 2 || !PyTuple_Check(args[0]) || !is_sequence(args[1])) {
-        return PyErr_Format(PyExc_TypeError, "expected a tuple, and a list or a tuple");
+        PyErr_Format(PyExc_TypeError, "expected a tuple, and a list or a tuple");
+        return 0;
     }
-    PyObject *batches = PyList_New(0), *rest = batches ? PyList_New(0) : NULL;
+    uint64_t of_large = 0;
+    Found rest = {0, batches ? PyList_New(0) : NULL};
     for (Py_ssize_t at = -Py_SIZE(args[0]); at < Py_SIZE(args[1]) && !PyErr_Occurred(); at++) {
         PyObject *holder = at < 0 ? PyTuple_GET_ITEM(args[0], Py_SIZE(args[0]) + at)
                                   : PySequence_Fast_GET_ITEM(args[1], at);
@@ -165,10 +180,7 @@ static PyObject *gather(PyObject *module, PyObject *const *args, Py_ssize_t coun
         }
         int is_whole = PyDict_CheckExact(holder) || PyTuple_CheckExact(holder);
         int is_large = (is_whole || PyList_CheckExact(holder)) && PyObject_Size(holder) >= LARGE;
-        PyObject *found = is_large ? PyList_New(0) : rest;
-        if (found == NULL) {
-            break;
-        }
+        Found own = {0, is_large && batches ? PyList_New(0) : NULL}, *found = is_large ? &own : &rest;
         visit_attribute(holder, found);
         if (!(is_whole || PyFunction_Check(holder) || PyType_Check(holder) ||
               PyModule_Check(holder)) &&
@@ -176,17 +188,45 @@ static PyObject *gather(PyObject *module, PyObject *const *args, Py_ssize_t coun
             visitproc visit = PyList_Check(holder) ? visit_item : visit_attribute;
             Py_TYPE(holder)->tp_traverse(holder, visit, found);
         }
-        if (is_large) {
-            add_batch(batches, found);
+        of_large = is_large ? mixed_with(of_large + 1, own.mark) : of_large;
+        if (own.list != NULL) {
+            add_batch(batches, own);
         }
     }
-    if (rest != NULL) {
+    if (rest.list != NULL) {
         add_batch(batches, rest);
     }
-    if (PyErr_Occurred()) {
+    return mixed_with(of_large + 1, rest.mark);
+}
+
+static PyObject *gather(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    PyObject *batches = PyList_New(0);
+    if (batches != NULL && (search(args, count, batches), PyErr_Occurred())) {
         Py_CLEAR(batches);
     }
     return batches;
+}
+
+static PyObject *key_of_call(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 5 || !PyDict_Check(args[3])) {
+        return PyErr_Format(PyExc_TypeError, "wrong arguments for key_of_call");
+    }
+    uint64_t mark = search(args, 2, NULL);
+    PyObject *versions = PyErr_Occurred() ? NULL : PySequence_Fast(args[2], "expected versions");
+    PyObject *key = versions ? PyTuple_New(2 + Py_SIZE(versions)) : NULL;
+    for (Py_ssize_t at = 0; key != NULL && at < Py_SIZE(versions); at++) {
+        PyObject *found = PyDict_GetItem(args[3], PySequence_Fast_GET_ITEM(versions, at));
+        PyTuple_SET_ITEM(key, 2 + at, Py_NewRef(found ? found : Py_None));
+    }
+    if (key != NULL) {
+        PyTuple_SET_ITEM(key, 0, PyLong_FromUnsignedLongLong(mark));
+        PyTuple_SET_ITEM(key, 1, Py_NewRef(args[4]));
+    }
+    Py_XDECREF(versions);
+    if (PyErr_Occurred()) {
+        Py_CLEAR(key);
+    }
+    return key;
 }
 
 static PyObject *is_interned(PyObject *module, PyObject *value) {
@@ -197,6 +237,7 @@ static PyMethodDef functions[] = {
     {"install", install, METH_VARARGS},
     {"is_one", is_one, METH_O},
     {"gather", (PyCFunction)gather, METH_FASTCALL},
+    {"key_of_call", (PyCFunction)key_of_call, METH_FASTCALL},
     {"is_interned", is_interned, METH_O},
     {NULL},
 };

@@ -1,4 +1,4 @@
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 def install(
@@ -26,5 +26,15 @@ def gather(
     after a hash of its addresses, and before its other tuples. Dicts and lists among `arguments`
     are passed over, since those are among `objects` too.
     """
+
+def key_of_call(
+    arguments: tuple[object, ...],
+    objects: Sequence[object],
+    versions: Iterable[int],
+    table: dict[int, Any],
+    more: object,
+    /,
+) -> tuple[Any, ...]:
+    """Return a hash of the addresses that `gather` would find, `more`, and each version's entry."""
 
 def is_interned(value: object, /) -> bool: ...

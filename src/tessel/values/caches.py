@@ -26,6 +26,7 @@ from xxhash import xxh3_64_intdigest as hash64
 from tessel.cpython import native
 from tessel.cpython.bytecode import summarize
 from tessel.values import hooks
+from tessel.values._guard import Guard
 from tessel.values.catalog import catalog
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, marshalled_list
@@ -450,6 +451,10 @@ def tell_owners(reached: list[Any], outputs: list[list[Any]]) -> Iterator[int]:
     for cache in reached:
         if type(copy := _known.get(id(cache))) is Copy:
             yield from copy.tally.tell_owners(catalog.keys.get(id(cache), ""), outputs)
+
+
+def keep_unreached(guard: Guard) -> None:
+    guard.expect_empty(_known)
 
 
 def are_reached() -> bool:

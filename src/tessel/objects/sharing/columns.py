@@ -31,6 +31,7 @@ from tessel.objects.sharing.raw_arrays import (
     spare_references,
     was_handed_out,
 )
+from tessel.values._guard import Guard
 from tessel.values.members import blocks_of, frame_blocks, is_frame, parts_of, values_of
 from tessel.values.outlines import is_same, outline
 
@@ -52,6 +53,11 @@ class Columns:
         self._bereft: set[Kept] = set()  # Roots that have lost a block.
         #: The versions and lines that write a frame whose columns had other holders in the script.
         self.sharing, self.sharing_sites = set[int](), set[int]()
+
+    def keep_idle(self, guard: Guard) -> None:
+        """Have a guard test that `check` and `note_writes` do nothing for a call with no frame."""
+        for name in "watched", "sharing", "_bereft":
+            guard.expect_false(self, name)
 
     def note_writes(
         self, ticket: int, site: int, writes: Sequence[Any], first: int, objects: Sequence[Any]

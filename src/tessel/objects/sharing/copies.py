@@ -26,9 +26,9 @@ from tessel.objects.sharing.frames import Frames, Roots
 from tessel.objects.sharing.originals import Cause, Copy, Fault, Form, Holder, Original, Place
 from tessel.objects.sharing.twins import Given, Twins
 from tessel.values import arrays
+from tessel.values._marshal import dumps
 from tessel.values.codec import WHOLE
 from tessel.values.joins import Joins
-from tessel.values.nodes import MARSHAL_VERSION
 from tessel.values.report import OF_A_TABLE, Review, Run, View, Window
 from tessel.values.windows import Extent, may_overlap, nested, phantom
 
@@ -58,10 +58,7 @@ class Log:
         while len(self.newest) >= _CHUNK:
             events = list(itertools.starmap(self.newest.popleft, itertools.repeat((), _CHUNK)))
             last_call = next((event[1] for event in reversed(events) if event[0] == CALL), 0)
-            data, is_packed = (
-                marshal.dumps(events, MARSHAL_VERSION),
-                len(self._chunks) >= _LOOSE_CHUNKS,
-            )
+            data, is_packed = dumps(events), len(self._chunks) >= _LOOSE_CHUNKS
             self._chunks.append(
                 (last_call, is_packed, zlib.compress(data, 1) if is_packed else data)
             )

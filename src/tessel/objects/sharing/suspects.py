@@ -8,6 +8,7 @@ long its chain. An object leaves every group when it goes, or proves to have no 
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+from tessel.cpython.tables import discard_keys
 from tessel.objects.sharing.kept import Kept
 from tessel.values import codec
 
@@ -54,8 +55,7 @@ class Suspects:
             self._prune()
 
     def forget(self, versions: Iterable[int]) -> None:
-        for version in versions if self._by_version else ():
-            self._by_version.pop(version, None)
+        discard_keys(self._by_version, versions)
 
     def _joined(self, groups: Groups, lent: set[Kept]) -> Groups:
         if not groups:

@@ -14,6 +14,7 @@ from typing import Any
 
 from tessel.ambient import logs
 from tessel.usercode.gating import looks, sources
+from tessel.values._guard import Guard
 from tessel.values.definitions import read
 from tessel.values.modules import is_user_class, is_user_file, is_user_module
 
@@ -25,6 +26,14 @@ def any_is_unwatched() -> bool:
     if not logs.handlers:
         return False
     return any(map(_is_unwatched, filter(_is_users, logs.handlers.values())))
+
+
+def keep(guard: Guard) -> None:
+    """Have a guard test that none is unwatched."""
+    if logs.handlers:
+        guard.expect_same(any_is_unwatched, False)
+    else:
+        guard.expect_false(logs, "handlers")
 
 
 def _is_users(item: object) -> bool:

@@ -5,7 +5,7 @@ import functools
 import itertools
 import operator
 import threading
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from types import CodeType
 from typing import Any
@@ -16,6 +16,7 @@ from tessel.ambient.installed.steps import ENTER, EXIT, Step
 from tessel.ambient.installed.streams import Reading, Stream
 from tessel.ambient.installed.ways import Way
 from tessel.values import hooks
+from tessel.values._guard import Guard
 from tessel.values.errors import CannotTravel
 
 _MOST_STEPS = 256  # Each call carries them all, and a new worker takes them all.
@@ -59,7 +60,7 @@ lent: list[tuple[Step, Callable[[], bool]]] = []
 needs_a_look: list[None] = []
 blocks: list[Block] = []
 last_calls: dict[int, int] = {}  #: Tickets, by site.
-counts = Counter[int]()  #: Of calls, by site.
+counts = defaultdict[int, int](int)  #: Of calls, by site.
 _takers: dict[int, tuple[Step, threading.Thread]] = {}  # By the id of the step.
 
 
@@ -94,6 +95,20 @@ def by_other_threads() -> list[Step]:
         if thread is not own and any(step is each for each in steps.taken):
             found.append(step)
     return found
+
+
+def keep_to_one_thread(guard: Guard) -> None:
+    """Have a guard test that `by_other_threads` finds none."""
+    main = threading.main_thread()
+    if _takers and all(thread is main for _, thread in [*_takers.values()]):
+        guard.expect_equal(threading.get_ident, main.ident)
+        guard.keep_size(_takers)
+        for key in [*_takers]:
+            guard.keep_entry(_takers, key)
+    elif _takers:
+        guard.expect_equal(by_other_threads, [])
+    else:
+        guard.expect_empty(_takers)
 
 
 def _note_taker(step: Step) -> None:

@@ -1,0 +1,130 @@
+"""A plan for each calling line: the few steps of a call that is like the one before.
+
+`Caller.call` makes about seventy tests, of which nearly all find nothing to do. Once a line has
+made some calls, each part is asked to `keep` the reasons why: it tells a guard what must stay so.
+A call that passes the guards takes only the steps below. Any other returns to the general way,
+before anything has been submitted. So a plan may be dropped at any time, and decides nothing.
+
+A new test in `Caller.call`, `Homes.send`, `PackedTask.sender` or a wrapper in `script.submit` must
+go into the `keep` beside it. `tests/script/test_plans.py` holds them to that.
+"""
+
+import gc
+import threading
+from collections.abc import Callable
+from time import perf_counter
+from types import FrameType
+from typing import TYPE_CHECKING, Any
+
+from tessel.client.future import Future, make_future
+from tessel.client.link import Link
+from tessel.cpython._calling import nearest
+from tessel.objects.renaming.plan import Replan
+from tessel.script.ambient.installed import history
+from tessel.script.ambient.installed.homes import CALLS_PER_FREEZE, Homes
+from tessel.script.printing.output import Output
+from tessel.script.start import handlers
+from tessel.script.submit import ShortWay
+from tessel.usercode.declared.widening import Widening
+from tessel.usercode.sites import Site, Sites
+from tessel.values._guard import Guard
+from tessel.values.calls import NO_FILES
+
+if TYPE_CHECKING:
+    from tessel.script.waits import Waiter
+
+#: It returns the call's result, or None if the call must take the general way.
+Plan = Callable[[tuple[Any, ...], dict[str, Any], FrameType], Future | None]
+_FIRST_PAUSE, _LONGEST_PAUSE, _MOST_MISSES = 2, 1024, 8
+
+
+class Schedule:
+    """When a line gets a new plan. One that keeps failing is tried less and less often."""
+
+    __slots__ = ("_due", "_pause", "misses", "plan")
+
+    def __init__(self) -> None:
+        self.plan: Plan | None = None
+        self.misses = 0  #: In a row.
+        self._pause = self._due = _FIRST_PAUSE
+
+    def is_due(self) -> bool:
+        """A call has taken the general way. Say whether to make a plan now."""
+        self.misses += 1
+        if self.plan is not None and self.misses >= _MOST_MISSES:
+            self.plan, self.misses, self._due = None, 0, self._pause
+        if self.plan is not None or self.misses < self._due:
+            return False
+        self.misses, self._pause = 0, min(2 * self._pause, _LONGEST_PAUSE)
+        self._due = self._pause
+        return True
+
+
+class Planner:
+    def __init__(
+        self,
+        link: Link,
+        waiter: "Waiter",
+        sites: Sites,
+        homes: Homes,
+        output: Output,
+        lock: threading.RLock,
+    ) -> None:
+        self._link, self._waiter, self._sites = link, waiter, sites
+        self._homes, self._output, self._lock = homes, output, lock
+        self.last_call = 0.0  #: When the last call was made, by `time.perf_counter`.
+
+    def plan(self, site: Site, way: ShortWay, widening: Widening | None, is_calm: Guard) -> Plan:
+        """`is_calm` stands for the tests that come before a call's place in the output is noted."""
+        link, lock, number, freeze = self._link, self._lock, site.number, self._homes.freeze
+        before, send, rename, recall, is_ready, reader = way
+        tables, entries = self._waiter.aliases.defaults, self._waiter.entries
+        unguarded, end_call = self._sites.catchers.unguarded, self._output.end_call
+        last_calls, counts = history.last_calls, history.counts
+
+        @handlers.step
+        def follow(args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType) -> Any:
+            with lock:
+                if recall is not None and (repeat := recall(args, kwargs)) is None:
+                    return None
+                if not is_calm() or nearest(caller, unguarded) is not True:
+                    return None
+                if widening is not None and not widening.is_as_before(args, caller):
+                    return None
+                if not link.submitted % CALLS_PER_FREEZE:
+                    freeze()
+                ticket, threshold = 0, gc.get_threshold()[0]
+                try:
+                    gc.set_threshold(0)  # A finalizer would find objects half renamed.
+                    last_calls[number] = link.next_ticket
+                    counts[number] += 1
+                    before()
+                    if recall is None:
+                        files = NO_FILES if is_ready() else None
+                    else:
+                        files = repeat.files(is_ready)  # type: ignore[union-attr]
+                    if files is None:
+                        pass
+                    elif rename is None:
+                        ticket = send(args, kwargs, (), files)
+                    else:
+                        ticket = rename(args, kwargs, files)
+                except Replan:
+                    pass
+                finally:
+                    gc.set_threshold(threshold)
+                    if reader.lent:
+                        reader.end_call()
+                if not ticket:
+                    counts[number] -= 1
+                    return None
+                result = make_future(ticket + 1)
+                if tables.awaited:
+                    tables.after_call()
+                if entries.exposed:
+                    entries.after_call()
+                end_call(True)
+                self.last_call = perf_counter()
+                return result
+
+        return follow

@@ -1,0 +1,79 @@
+"""A plan skips the tests in some functions, so each of those tests needs its place in a guard."""
+
+import ast
+import inspect
+import textwrap
+
+import pytest
+
+from tessel.objects.sharing.aliases import Aliases
+from tessel.paths.facade import Files
+from tessel.script.ambient.installed.homes import Homes
+from tessel.script.calls import Caller
+from tessel.script.plans import Schedule
+from tessel.script.submit import Submitter
+from tessel.usercode.sites import Sites
+from tessel.values._guard import Guard, directory
+from tessel.values.calls import PackedTask
+
+#: Each function with the number of its conditions and calls, and the one that stands in for it.
+SKIPPED = [
+    (Caller.call, 116, Caller._plan),
+    (Homes.send, 70, Homes.keep),
+    (Sites.must_wait, 16, Sites.keep),
+    (PackedTask.sender, 45, PackedTask.keep),
+    (Submitter._building_way, 21, Submitter._building_way),
+    (Files.commit, 34, Files.commit_of_reader),
+    (Aliases._note_tables, 20, Aliases._calm_guard),
+]
+
+
+def count_steps(function):
+    nodes = ast.walk(ast.parse(textwrap.dedent(inspect.getsource(function))))
+    kinds = ast.If, ast.IfExp, ast.While, ast.Call
+    return sum(len(n.values) if isinstance(n, ast.BoolOp) else isinstance(n, kinds) for n in nodes)
+
+
+@pytest.mark.parametrize(
+    ("function", "count", "keep"), SKIPPED, ids=[each[0].__qualname__ for each in SKIPPED]
+)
+def test_no_step_is_added_where_a_plan_would_skip_it(function, count, keep):
+    advice = f"if a planned call needs the change, tell {keep.__qualname__}; then update the count"
+    assert count_steps(function) == count, advice
+
+
+def test_a_guard_reads_attributes_anew():
+    class Part:
+        waiting, news, seen, test = (), 1, 1, None
+
+    part, guard, inner = Part(), Guard(), Guard()
+    inner.expect_empty(queue := [])
+    part.test = inner
+    guard.expect_false(part, "waiting")
+    guard.expect_passes(part, "test")
+    guard.expect_alike(part, "news", part, "seen")
+    for name, bad, good in ("waiting", {1}, set()), ("test", bool, inner), ("news", 2, 1):
+        setattr(part, name, bad)
+        assert not guard()
+        setattr(part, name, good)
+        assert guard()
+    assert not guard(inner, bool)
+    queue.append(1)
+    assert not guard()
+
+
+def test_guards_that_share_a_look_at_the_directory_each_judge_it(tmp_path, monkeypatch):
+    before, after = Guard(), Guard()
+    before.expect_directory(directory())
+    monkeypatch.chdir(tmp_path)
+    after.expect_directory(directory())
+    assert after() and after(after) and not after(before) and not before(after)
+
+
+def test_a_plan_that_never_fits_is_seldom_tried():
+    schedule, tries = Schedule(), 0
+    for _ in range(100_000):
+        tries += schedule.plan is not None
+        if schedule.is_due():
+            schedule.plan = object()
+    assert 8 <= tries < 1000
