@@ -109,3 +109,33 @@ def test_a_later_run_reuses_what_was_adopted(cluster, tmp_path):
     second = cluster.runner.run(folder, env=AHEAD, options=["--reuse"])
     assert first["ahead: adopted"] and second.status == 0, second
     assert (second.report["executed"], second.report["skipped"]) == (0, TURNS + 1)
+
+
+KILLED = """
+@task
+def begin():
+    pass
+
+@task
+def look():
+    return Path("tool").read_text(), os.access("tool", os.X_OK)
+
+group = os.getpgrp()
+begin()
+is_scout = os.getpgrp() != group
+if not (is_scout or os.path.exists("../again")):
+    os.kill(os.getpid(), 9)
+Path("tool").write_text("text")
+os.chmod("tool", {} if is_scout else 0o644)
+print(look())
+"""
+
+
+@pytest.mark.parametrize(("mode", "executed"), [(0o644, 0), (0o755, 1)])
+def test_a_resume_checks_the_mode_of_a_file_that_a_scout_gave(cluster, tmp_path, mode, executed):
+    write_files(folder := tmp_path / "work", {SCRIPT: START + KILLED.format(mode)})
+    assert cluster.runner.run(folder, env=AHEAD).status != 0
+    (tmp_path / "again").touch()
+    resumed = cluster.runner.run(folder, env={"TESSEL_AHEAD": "0"})
+    assert resumed.stdout == "('text', False)\n", resumed
+    assert resumed.report["executed"] == executed

@@ -1,4 +1,4 @@
-"""Work that gives the script nothing new: trials, and further runs of calls that were done.
+"""Work that gives the script nothing new: trials, reruns of done calls, and scouts' wrong guesses.
 
 It is counted only for people to read; see `master.observer`.
 """
@@ -22,11 +22,22 @@ class Waste:
         self.trial_seconds: defaultdict[int, float] = defaultdict(float)  #: Core-seconds, by site.
         self.tried: dict[int, int] = {}  #: A task of each of those sites.
         self.repeated: dict[int, Reason] = {}  #: By task, until it is done again.
+        #: The core-seconds of abandoned attempts, and one of their rows, both by site and kind.
+        self.guess_seconds: defaultdict[tuple[int, int], float] = defaultdict(float)
+        self.guessed: dict[tuple[int, int], int] = {}
+        self.done_guess_seconds = 0.0  #: Of those that had ended, and so had counted as useful.
 
     def on_trial(self, task: int, seconds: float) -> None:
         site, kind = self._graph.tasks.site[task], self._graph.tasks.kind[task]
         self.trial_seconds[site] += seconds * self._graph.kinds[kind].cores
         self.tried[site] = task
+
+    def on_wrong_guess(self, row: int, seconds: float, *, has_ended: bool) -> None:
+        site, kind = self._graph.tasks.site[row], self._graph.tasks.kind[row]
+        seconds *= self._graph.kinds[kind].cores
+        self.guess_seconds[site, kind] += seconds
+        self.guessed[site, kind] = row
+        self.done_guess_seconds += seconds * has_ended
 
     def on_take_back(self, tasks: list[int], *, is_trial: bool) -> None:
         state, reason = self._graph.tasks.state, Reason(tasks[0], is_trial)

@@ -118,6 +118,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     #: If this only says that old files went unseen: one, a digest of all, and the attempt's mark.
     vanished: tuple[bytes, str, bytes] | None = None
     may_ignore_time: bool = False  #: In a speculative call: only a library got `time_ns`.
+    is_guess: bool = False  #: A speculative call was given the file, perhaps by its scout.
 
     @property
     def is_listing(self) -> bool:

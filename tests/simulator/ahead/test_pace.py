@@ -2,7 +2,10 @@
 
 import pytest
 
+from tessel.master.observer import Observer
+from tessel.master.observer.meter import Meter
 from tessel.protocol import ahead, script
+from tessel.protocol.nodes import Ran
 from tessel.protocol.work import REPLACING, Define, Kind
 from tests.simulator.ahead import programs
 from tests.simulator.ahead.scouts import Habits
@@ -185,6 +188,56 @@ def test_a_wrong_attempt_is_cancelled_with_its_readers(tmp_path):
     assert scout.heard == [ahead.Stalled(7, 1, SLOTS)]
     assert world.run.master.dispatcher.placement.load == 1
     assert world.counted[0]["abandoned: it reads from one that was"] == 1
+
+
+@pytest.mark.parametrize(("doubt", "seconds"), [(0, 2.0), (1, 10**6)])
+def test_attempts_keep_to_the_share_that_is_left_to_the_job(tmp_path, doubt, seconds):
+    world = begin(tmp_path, waiting_script(seconds=100.0))
+    pass_time(world, 1)
+    scout, placement = Puppet(world), world.run.master.dispatcher.placement
+    for number in range(8 * SLOTS):
+        scout.call(100 + number, programs.call(0, number, seconds=seconds), doubt=doubt)
+    pass_time(world, 1)
+    assert placement.load == SLOTS
+    world.run.do(lambda: world.run.take_grant(dict.fromkeys(world.nodes, 1)))
+    pass_time(world, 3)
+    assert placement.load == NODES
+
+
+@pytest.mark.parametrize("seconds", [3.0, 10**6], ids=["ended", "cut off"])
+def test_wrong_attempts_count_as_lost_time(tmp_path, seconds):
+    world, snapshots = begin(tmp_path, waiting_script(((0, "last"), {}))), []
+    master = world.run.master
+    observer, meter = Observer(master, snapshots.append), Meter(master)
+    advance, on_node = master.advance, master.on_node
+
+    def watched_advance():
+        observer.on_step(step := advance())
+        for unit in step.done:
+            if unit.tasks[0] < ahead.FAR:
+                meter.on_done(unit)
+        return step
+
+    def watched_news(host, message):
+        if isinstance(message, Ran):
+            meter.on_ran(message)
+        on_node(host, message)
+
+    master.advance, master.on_node = watched_advance, watched_news
+    world.run.every(0.1, lambda: (observer.tick(), meter.tick()))
+    pass_time(world, 1)
+    scout = Puppet(world)
+    for number in range(SLOTS - 1):
+        scout.call(100 + number, programs.call(0, number, seconds=seconds))
+    finish(world)
+    pass_time(world, 1)
+    wasted, insight = (SLOTS - 1) * min(seconds, 4), snapshots[-1].insight
+    (share,) = [limit.overall for limit in insight.limits if limit.cause == "guesses"]
+    assert share * insight.seconds * SLOTS == pytest.approx(wasted, rel=0.1)
+    assert insight.ideal_seconds * SLOTS == pytest.approx(5.1, rel=0.1)
+    (cost,) = meter.costs().values()
+    assert cost.calls == 2
+    assert cost.core_seconds - cost.useful_seconds == pytest.approx(wasted, rel=0.15)
 
 
 def test_attempts_leave_the_disks_to_the_script(tmp_path):

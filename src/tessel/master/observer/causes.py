@@ -104,6 +104,11 @@ class Cause(Enum):
         " or some state that an earlier call left",
         "Declare the files that tasks read and write, and pass other values as arguments.",
     )
+    GUESSES = (
+        "calls of {task} were run ahead on idle slots, and the script did not make them that way",
+        "Let a turn's calls depend less on the results of earlier turns. To leave those slots to"
+        " other jobs, set TESSEL_AHEAD=0.",
+    )
     FAIR_SHARE = (
         "other jobs are using the nodes, and this one has its fair share",
         "Wait for them, or add nodes. `tessel jobs` lists them.",
