@@ -10,7 +10,8 @@ from tessel.protocol.work import REPLACING, Define, Kind
 from tests.simulator.ahead import programs
 from tests.simulator.ahead.scouts import Habits
 from tests.simulator.ahead.world import AheadWorld
-from tests.simulator.masters import KINDS
+from tests.simulator.masters import KINDS, Run
+from tests.simulator.neighbour import Neighbour
 
 REPLACING_TEXT = REPLACING.decode()
 NODES, CORES = 4, 4
@@ -190,18 +191,25 @@ def test_a_wrong_attempt_is_cancelled_with_its_readers(tmp_path):
     assert world.counted[0]["abandoned: it reads from one that was"] == 1
 
 
-@pytest.mark.parametrize(("doubt", "seconds"), [(0, 2.0), (1, 10**6)])
-def test_attempts_keep_to_the_share_that_is_left_to_the_job(tmp_path, doubt, seconds):
+def test_attempts_keep_to_the_share_that_is_left_to_the_job(tmp_path):
     world = begin(tmp_path, waiting_script(seconds=100.0))
     pass_time(world, 1)
     scout, placement = Puppet(world), world.run.master.dispatcher.placement
     for number in range(8 * SLOTS):
-        scout.call(100 + number, programs.call(0, number, seconds=seconds), doubt=doubt)
+        scout.call(100 + number, programs.call(0, number, seconds=2.0))
     pass_time(world, 1)
     assert placement.load == SLOTS
-    world.run.do(lambda: world.run.take_grant(dict.fromkeys(world.nodes, 1)))
-    pass_time(world, 3)
-    assert placement.load == NODES
+    other, own = Neighbour(world), programs.Script()
+    other.run.kill()
+    own.sync(*(own.call(0, number, seconds=1.0)[0] for number in range(20 * SLOTS)))
+    other.checker.inspect, other.run = lambda master: None, Run(other, own.program())
+    for run, cores in (world.run, 1), (other.run, CORES - 1):
+        run.do(lambda run=run, cores=cores: run.take_grant(dict.fromkeys(world.nodes, cores)))
+    pass_time(world, 5)
+    before = len(world.checker.executions)
+    pass_time(world, 10)
+    due = 10 * NODES / 2  # It also gets the cores that the other job leaves for a moment.
+    assert due <= len(world.checker.executions) - before <= 1.5 * due
 
 
 @pytest.mark.parametrize("seconds", [3.0, 10**6], ids=["ended", "cut off"])

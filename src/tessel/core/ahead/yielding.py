@@ -2,7 +2,6 @@
 
 An attempt may rest on a wrong guess, and so may never end. A call that has waited for a core takes
 a doubtful attempt's at once, and any other's once that should have ended. It is then held again.
-So is a doubtful one that lies outside the job's share.
 """
 
 from collections import Counter, defaultdict
@@ -53,11 +52,6 @@ class Yielding:
             for host in fullest[: self._graph.ready_count]:
                 wanted[host] += max(1, self._graph.ready_count // len(fullest))
                 since.setdefault(host, self._sendable_at)
-        for host, own in spare.items():  # The job's share may have shrunk, for another job's sake.
-            doubtful = [pair for pair in own if pair[0].is_doubtful and not wanted[host]]
-            for attempt, unit in doubtful[::-1][: max(0, taken[host] - host.share)]:
-                if now - unit.sent_at > _LEAST_PATIENCE_SECONDS and unit.number in dispatcher.units:
-                    self._stop(attempt, unit)
         for host, cores in wanted.items():
             rivals = sorted(spare[host], key=lambda pair: (pair[0].is_doubtful, pair[1].sent_at))
             count = max(cores, taken[host] - host.share)
