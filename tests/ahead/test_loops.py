@@ -198,6 +198,17 @@ def test_later_turns_run_while_the_script_waits_in_a_loop_that(run, loop):
     assert run(LOOPS[loop]).report["ahead: adopted"] > 0
 
 
+@pytest.mark.parametrize("loop", ["calls again after its wait", "waits at every step", "retries"])
+def test_relays_finish_turns_if_no_finisher_fits(run, loop):
+    text = """
+        if not IS_LINE_BY_LINE:
+            from tessel.script.ahead import forking
+            forking._MOST_BYTES = 0
+            forking.Forker.fork_finisher = None
+        """
+    assert run(text + LOOPS[loop]).report["ahead: adopted"] > 0
+
+
 def test_a_script_that_never_waits_in_a_loop_has_no_scout(run):
     text = "print(tessel.sync([model(member, counts=False) for member in range(MEMBERS)]))"
     assert "ahead: scouts" not in run(text).report

@@ -1,5 +1,7 @@
 """What run-ahead gains, and how little it may take from the script's own calls."""
 
+from dataclasses import replace
+
 import pytest
 
 from tessel.master.observer import Observer
@@ -9,7 +11,7 @@ from tessel.protocol.nodes import Ran
 from tessel.protocol.work import REPLACING, Define, Kind
 from tests.simulator.ahead import programs
 from tests.simulator.ahead.scouts import Habits
-from tests.simulator.ahead.world import AheadWorld
+from tests.simulator.ahead.world import AheadWorld, Behaviour
 from tests.simulator.masters import KINDS, Run
 from tests.simulator.neighbour import Neighbour
 
@@ -246,6 +248,20 @@ def test_wrong_attempts_count_as_lost_time(tmp_path, seconds):
     (cost,) = meter.costs().values()
     assert cost.calls == 2
     assert cost.core_seconds - cost.useful_seconds == pytest.approx(wasted, rel=0.15)
+
+
+def test_a_call_gives_up_an_attempt_that_a_wrong_file_has_made_endless(tmp_path, monkeypatch):
+    def call_at(self, ticket):
+        call = usual(self, ticket)
+        return replace(call, seconds=10**6) if ticket >= ahead.FAR else call
+
+    usual = Behaviour.__getitem__
+    monkeypatch.setattr(Behaviour, "__getitem__", call_at)
+    world = begin(tmp_path, waiting_script(((1, "last"), {})))
+    pass_time(world, 1)
+    Puppet(world).call(2, programs.call(1, "last"))
+    assert finish(world)["declined: it is long overdue"] == 1
+    assert world.clock.now < 11
 
 
 def test_attempts_leave_the_disks_to_the_script(tmp_path):

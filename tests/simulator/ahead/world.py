@@ -27,7 +27,7 @@ FAULTS = [
 _REDO = 10**9  # A request's number.
 
 
-class _Behaviour:
+class Behaviour:
     """What workers take for the program. It knows attempts too."""
 
     def __init__(self, run):
@@ -55,7 +55,7 @@ class ScoutedRun(Run):
         super().__init__(world, program)
         self.scouts, self.kinds, self.folder = {}, [], self._drive.folder
         self.news = Counter()  #: What the master has said of run-ahead, by type.
-        world.runs[self.job.id, self.job.epoch] = _Behaviour(self), world.checker
+        world.runs[self.job.id, self.job.epoch] = Behaviour(self), world.checker
         self._keeper = Keeper(self, self._on_script)
         self._send, self.master.on_script = self.master.on_script, self._keeper.on_script
         self._syncs = (at for at, (step, _) in enumerate(program.steps) if step == "sync")

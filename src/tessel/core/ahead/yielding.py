@@ -2,6 +2,9 @@
 
 An attempt may rest on a wrong guess, and so may never end. A call that has waited for a core takes
 a doubtful attempt's at once, and any other's once that should have ended. It is then held again.
+
+The wrong guess may be at an undeclared file, which shows only once the attempt has ended. So a call
+does not wait for its own attempt without end either, but gives that up and runs.
 """
 
 from collections import Counter, defaultdict
@@ -13,9 +16,11 @@ from tessel.core.commits import Commits
 from tessel.core.dispatch import Dispatcher
 from tessel.core.graph import Graph
 from tessel.core.hosts import Host
-from tessel.core.tables import READY
+from tessel.core.tables import READY, SENT
 
 _DOUBTFUL_PATIENCE_SECONDS, _LEAST_PATIENCE_SECONDS = 0.1, 1.0
+#: A call waits for its attempt so many times the usual length, and at least so long.
+_WAIT_OVER_USUAL, _LEAST_WAIT_SECONDS = 10, 5.0
 
 
 class Yielding:
@@ -32,6 +37,9 @@ class Yielding:
 
     def review(self, now: float) -> None:
         dispatcher, placement = self._dispatcher, self._dispatcher.placement
+        for bound in self._attempts.bound.values():
+            if bound.sent_at and self._is_overdue(bound, now):
+                self._attempts.abandon(bound, "it is long overdue")
         taken, wanted, since = Counter[Host](), Counter[Host](), dict[Host, float]()
         spare = defaultdict[Host, list[tuple[Attempt, Unit]]](list)
         # Units come in the order that they were sent, and those past a node's cores are queued.
@@ -58,6 +66,15 @@ class Yielding:
             for attempt, unit in rivals[-count:]:
                 if now - since[host] > self._patience(attempt) and unit.number in dispatcher.units:
                     self._stop(attempt, unit)
+
+    def _is_overdue(self, attempt: Attempt, now: float) -> bool:
+        """If it was right after all, that costs at most twice the time that the call has waited."""
+        tasks, estimates = self._graph.tasks, self._dispatcher.estimates
+        usual = estimates.seconds[kind := tasks.kind[attempt.row]] * estimates.is_timed(kind)
+        head_start = attempt.bound_at - attempt.sent_at
+        patience = max(_LEAST_WAIT_SECONDS, _WAIT_OVER_USUAL * usual, head_start)
+        waited = now - max(attempt.bound_at, attempt.sent_at)
+        return tasks.state[attempt.row] == SENT and waited > patience
 
     def _has_ready_call(self) -> bool:
         graph, states = self._graph, self._graph.tasks.state

@@ -238,6 +238,8 @@ class Spine(_Scout):
         if not scope:
             return None
         lane, is_scripts = self._lane, self._scope is self._stack.root
+        if is_scripts and lane.is_first and scope is free[-1] and self._forker.needs_relays:
+            return self._forker.keep_relay(scope, 1)
         if is_scripts and lane.should_split() and (is_new := self._forker.fork_same()) is not None:
             lane.split(is_new=is_new)
         if not lane.has(scope.place):
