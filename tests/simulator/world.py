@@ -25,6 +25,8 @@ from tessel.core import (
     ledger,
     placement,
     ready,
+    reruns,
+    twins,
     units,
     writers,
 )
@@ -51,12 +53,14 @@ class World:
     #: What a master is charged for each message that it takes in or sends. Most runs have it free.
     message_seconds = 0.0
 
-    def __init__(self, seed, folder, nodes=None, faults=(), coupled=False, cores=None):
+    def __init__(
+        self, seed, folder, nodes=None, faults=(), coupled=False, cores=None, nodes_a_machine=None
+    ):
         self.random = random.Random(seed)
         self.folder, self.clock = Path(folder), Clock()
         count = nodes or self.random.choice([2, 3, 4, 6])
         self.cores = cores or self.random.choice([1, 2, 4])
-        self.nodes_a_machine = self.random.choice([1, 2])
+        self.nodes_a_machine = nodes_a_machine or self.random.choice([1, 2])
         self.tick_seconds = 0.1 if count < 100 else 1.0
         self.listeners, self.runs, self.nodes = {}, {}, {}
         self.cuts, self.slow, self.kills = Counter(), Counter(), Counter()
@@ -185,6 +189,8 @@ def scaled_down(eager_crews=False, bundled=False, crowded=False):
             *((m, "WORTH_KEEPING_SECONDS", 0.01) for m in (commits, session)),
             (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
             (laggards, "NOISE_SECONDS", 0.01),
+            (twins, "LEAST_SECONDS", 0.02),
+            (reruns, "LONG_SECONDS", 0.02),
             (ledger, "ENTRY_BYTES", 700),
             *((m, "BATCH_ROWS", 30) for m in (ledger, commits)),
             (dispatch, "_ROUND_TASKS", 60),
