@@ -261,7 +261,7 @@ def test_a_call_gives_up_an_attempt_that_a_wrong_file_has_made_endless(tmp_path,
     pass_time(world, 1)
     Puppet(world).call(2, programs.call(1, "last"))
     assert finish(world)["declined: it is long overdue"] == 1
-    assert world.clock.now < 11
+    assert world.clock.now < 5 + 30 + 1
 
 
 def test_attempts_leave_the_disks_to_the_script(tmp_path):

@@ -21,6 +21,7 @@ from tessel.core.tables import READY, SENT
 _DOUBTFUL_PATIENCE_SECONDS, _LEAST_PATIENCE_SECONDS = 0.1, 1.0
 #: A call waits for its attempt so many times the usual length, and at least so long.
 _WAIT_OVER_USUAL, _LEAST_WAIT_SECONDS = 10, 5.0
+_UNTIMED_SECONDS = 3.0  # Stands for the usual length, until one of the function's calls has ended.
 
 
 class Yielding:
@@ -39,6 +40,7 @@ class Yielding:
         dispatcher, placement = self._dispatcher, self._dispatcher.placement
         for bound in self._attempts.bound.values():
             if bound.sent_at and self._is_overdue(bound, now):
+                bound.is_superseded = True
                 self._attempts.abandon(bound, "it is long overdue")
         taken, wanted, since = Counter[Host](), Counter[Host](), dict[Host, float]()
         spare = defaultdict[Host, list[tuple[Attempt, Unit]]](list)
@@ -70,7 +72,8 @@ class Yielding:
     def _is_overdue(self, attempt: Attempt, now: float) -> bool:
         """If it was right after all, that costs at most twice the time that the call has waited."""
         tasks, estimates = self._graph.tasks, self._dispatcher.estimates
-        usual = estimates.seconds[kind := tasks.kind[attempt.row]] * estimates.is_timed(kind)
+        kind = tasks.kind[attempt.row]
+        usual = estimates.seconds[kind] if estimates.is_timed(kind) else _UNTIMED_SECONDS
         head_start = attempt.bound_at - attempt.sent_at
         patience = max(_LEAST_WAIT_SECONDS, _WAIT_OVER_USUAL * usual, head_start)
         waited = now - max(attempt.bound_at, attempt.sent_at)
