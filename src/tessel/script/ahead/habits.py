@@ -31,6 +31,7 @@ class Habit:
     rung: Rung = Rung.LEAVE
     score: int = 0
     has_turned: bool = False
+    has_calls: bool = False  #: If not, it may only collect the results of earlier calls.
     goes_on: bool = False  #: Its turns make calls after a wait, so they need finishers.
     idle_turns: int = 0  #: In a row, as a chain, while most slots stood empty.
     retries: int = 0

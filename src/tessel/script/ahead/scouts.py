@@ -102,12 +102,14 @@ class Finisher(_Scout):
 class Spine(_Scout):
     _is_new = True  # Its first wait is its parent's.
     _word = words.Word.LEFT
+    _lookouts = 8  # That it has yet to fork, if the script is in its first turn.
 
     def __init__(self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn) -> None:
         super().__init__(link, forker, known, scope)
         self._leaving: tuple[Turn, Catcher] | None = None
         self._barren = self._dry = self._unpaced = self._found = 0
         self._lane = Lane(known.slots)
+        self._has_turned = {number for number, it in known.stack.habits.items() if it.has_turned}
         self._habit = (self._free_turns() or [scope])[-1].loop.habit
         self._skipped: list[Turn] = []  # The stack at the last skip.
         self._calls: list[Call] = []  # Since then,
@@ -235,6 +237,10 @@ class Spine(_Scout):
         """Fork a finisher if the turn needs one. Return its role in it."""
         free, self._unpaced = self._free_turns(), 0
         scope = next((t for t in free if t.loop.habit.goes_on and not t.is_owned), None)
+        if member := self._to_look_out_from(scope, free):
+            self._lookouts -= 1
+            lookout = self._forker.fork_finisher(member, looks_out=True)
+            return lookout if isinstance(lookout, Role) else None
         if not scope:
             return None
         lane, is_scripts = self._lane, self._scope is self._stack.root
@@ -252,6 +258,15 @@ class Spine(_Scout):
             if isinstance(finisher := self._forker.fork_finisher(scope), Role):
                 return finisher
         return None
+
+    def _to_look_out_from(self, scope: Turn | None, free: list[Turn]) -> Turn | None:
+        """Return the turn that a lookout is to finish, unless the script has finished one such."""
+        if not (self._lookouts and self._scope is self._stack.root and self._calls):
+            return None
+        members = (turn for turn in reversed(free) if turn.loop.habit.has_calls)
+        turn = scope or next(members, None)
+        is_new = turn and not turn.is_owned and turn.loop.habit.number not in self._has_turned
+        return turn if is_new else None
 
     def _skip(self, wait: Wait) -> None:
         """Somebody else has the rest of this turn, or it makes no more calls."""
@@ -286,7 +301,7 @@ class Spine(_Scout):
         link.leave_calls()
         self._dry, self._forker.runtime.is_pretending = self._dry + 1, True
         # A library gets a function's result, and may not know what to do with a made-up one.
-        carries = habit.rung is Rung.CARRY or habit.is_hidden or not catcher
+        carries = habit.rung is Rung.CARRY or habit.is_hidden or (not catcher and habit.has_calls)
         sample = self._known.sample_for(wait) if carries and self._dry < _MOST_DRY else None
         if sample is not None:
             if wait.fetch:

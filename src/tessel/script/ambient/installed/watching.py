@@ -135,6 +135,7 @@ class Watch:
 
     def __init__(self, call: Call) -> None:
         self._call, callee = call, call.callee
+        self._files = _files_among(call.values)  # It may wait, and a scout then skips the survey.
         self._seeded = history.seeded.get(id(callee))
         if draws.stale:
             draws.look()
@@ -152,7 +153,6 @@ class Watch:
             call.way = search(call.start, self._survey)
         self._figures = _figures()
         self._moved = [each for each in history.seeded.values() if each.stream.moved()]
-        self._files = _files_among(call.values)
         self._given = dataclasses.replace(call, args=tuple(map(_as_it_is, call.args)))
         self._began, self._modules = time.thread_time(), len(sys.modules)
         self._references = _references(call)

@@ -1,0 +1,56 @@
+"""Finding out early that the rest of a turn changes the process.
+
+The first `xarray.open_dataset` or `plt.figure` imports modules and fills caches. Later calls carry
+that state, so they can adopt nothing that a spine has started before it. The script would find out
+only once its own first member has ended. *Lookouts* finish some other members, and the first to end
+finds out sooner. It then goes on as the spine, since it has the new state.
+"""
+
+from types import FrameType
+from typing import NoReturn
+
+from tessel.protocol.ahead import Dismiss
+from tessel.script.ahead import words
+from tessel.script.ahead.link import Wait
+from tessel.script.ahead.roles import Call, Role
+from tessel.script.ahead.scouts import Finisher, Spine
+from tessel.script.ahead.stack import Turn
+
+
+class Lookout(Finisher):
+    """A finisher that goes on to the next turn's first call."""
+
+    _is_past = False  # Its turn.
+
+    def on_call(self, call: Call, frame: FrameType) -> int:
+        if not self._is_past:
+            self._follow(frame)  # A library's loop turns unseen.
+        if not self._is_past:
+            return super().on_call(call, frame)
+        if self._link.kinds.get(call[1], call[0]) == call[0]:
+            self.end("the process is as it was")
+        # The master ends all other scouts, so only one lookout gets any further.
+        self._link.say(Dismiss())
+        self._link.say(words.write(words.Word.CHANGED, self._scope.loop.habit.number))
+        return self._forker.become(_Successor).on_call(call, frame)
+
+    def on_wait(self, wait: Wait) -> Role | None:
+        if not self._is_past:
+            self._follow(wait.frame)
+        if self._is_past:
+            self.end("the next turn begins with a wait")
+        return super().on_wait(wait)
+
+    def _after_turns(self, left: list[Turn]) -> None:
+        if self._scope in left:
+            self._is_past = True
+        if self._is_past and self._stack.has_ended(self._scope.loop):
+            self.end("its loop is over")
+
+
+class _Successor(Spine):
+    _is_new = False  # It begins at a call, and not in its parent's wait.
+    _lookouts = 0
+
+    def end(self, why: object) -> NoReturn:
+        super(Spine, self).end(why)  # It has passed turns over, so its count would mislead.
