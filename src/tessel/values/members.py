@@ -168,9 +168,9 @@ def identities(group: list[Any]) -> tuple[dict[int, Any], dict[int, Any], list[A
     return numbered(encoder) | loose, columns, frame_blocks(objects)
 
 
-def all_objects(group: list[Any]) -> list[Any]:
+def all_objects(group: list[Any], refer: Callable[[Any], Any] | None = None) -> list[Any]:
     """Return a group's objects by number, as a decoder would have them."""
-    return _walk(group, None).objects
+    return _walk(group, refer).objects
 
 
 def count_inside(root: Any) -> int:
