@@ -4,7 +4,7 @@ A unit is measured against the longest that its functions have lately taken on a
 uneven tasks get more rope, and a slow node's own times count for nothing. A node is *slow* once it
 has been late twice in a row while few others were. It then gets only work that no other has a core
 for, and no second copies. Each further offence benches it, for longer each time. A few units on
-time clear it. What it has started is waited for; see `journal/bugs/rival-attempts.md`.
+time clear it. A node is slow too once a twin has overtaken one of its units; see `core/twins.py`.
 """
 
 from collections import defaultdict
@@ -52,6 +52,7 @@ class Laggards:
         self._late: dict[Host, int] = {}  # Units in a row.
         self._late_until: dict[Host, float] = {}  # An idle host has no other way to be cleared.
         self._longest: defaultdict[int, dict[Host, float]] = defaultdict(dict)  # By kind.
+        self._on_time: defaultdict[int, set[Host]] = defaultdict(set)  # By kind.
         self._typical: dict[int, float] = {}  # The median of those, until the next tick.
 
     def on_ran(self, host: Host, message: Ran, now: float) -> None:
@@ -59,16 +60,32 @@ class Laggards:
         unit = self._units.get(message.unit)
         if unit and self._learn(host, unit, message.outcome, now):
             overdue = {u.host for u in self._units.values() if u.host and self._is_overdue(u, now)}
-            if self._are_few(overdue):
+            if self.are_few(overdue):
                 self._convict(host, unit, now)
+
+    def on_overtaken(self, unit: Unit, now: float) -> None:
+        if unit.host and self.are_few([unit.host]):
+            self._convict(unit.host, unit, now)
+
+    def has_kept_pace(self, host: Host, kind: int) -> bool:
+        """Whether its latest unit with such a task was on time."""
+        return host in self._on_time[kind]
+
+    def expect_of_a_worker(self, unit: Unit) -> tuple[float, float]:
+        """As `_expect`, for a unit, one of a bundle's pieces, or one of a tour's turns."""
+        if unit.chains:
+            kinds = set(gather(self._graph.tasks.kind, unit.tasks))
+            usual = sum(self._estimates.seconds[kind] for kind in kinds)
+            return usual, max(usual, sum(map(self._typical_longest, kinds)))
+        usual, long = self._expect(unit.tasks)
+        if unit.pieces:  # They run side by side.
+            return min(usual, unit.seconds), long + min(usual, unit.seconds) - usual
+        return usual, long
 
     def _is_overdue(self, unit: Unit, now: float) -> bool:
         if unit.crew or not unit.cores or not unit.tasks:
             return False  # Lanes have their own patience.
-        usual, long = self._expect(unit.tasks)
-        if unit.pieces:  # They run side by side.
-            long += min(usual, unit.seconds) - usual
-        return now - unit.sent_at > _ON_TIME * long + NOISE_SECONDS
+        return now - unit.sent_at > _ON_TIME * self.expect_of_a_worker(unit)[1] + NOISE_SECONDS
 
     def _expect(self, tasks: list[int]) -> tuple[float, float]:
         """Return the seconds that tasks usually take, and those if one of them is a long one."""
@@ -77,7 +94,7 @@ class Laggards:
         long = usual + max(self._typical_longest(kind) - means[kind] for kind in set(kinds))
         return min(usual, long), long
 
-    def _are_few(self, hosts: Collection[Host]) -> bool:
+    def are_few(self, hosts: Collection[Host]) -> bool:
         """Whether these could all be slow, beside those that are or seem to be."""
         behind = {*hosts, *self._late, *(host for host in self._records if host.slow)}
         return len(behind) <= max(1, len(behind.union(self._placement.usable)) // _FEW)
@@ -91,7 +108,10 @@ class Laggards:
         tasks, late = unit.tasks[: outcome.count], self._late.pop(host, 0)
         usual, long = self._expect(tasks)
         self._note_longest(host, tasks, outcome)
-        if spent > _LATE * long + NOISE_SECONDS:
+        is_late = spent > _LATE * long + NOISE_SECONDS
+        for kind in set(gather(self._graph.tasks.kind, tasks)):
+            (self._on_time[kind].discard if is_late else self._on_time[kind].add)(host)
+        if is_late:
             self._late[host], self._late_until[host] = late + 1, now + _REST_GROWTH * spent
             return bool(record) or late + 1 >= _LATE_TO_CONVICT
         if record and spent < _ON_TIME * usual:
@@ -122,6 +142,8 @@ class Laggards:
         self._late.pop(host, None)
         for longest in self._longest.values():
             longest.pop(host, None)
+        for hosts in self._on_time.values():
+            hosts.discard(host)
 
     def tick(self, now: float) -> None:
         self._typical.clear()
