@@ -2,13 +2,13 @@
 
 import contextlib
 import os
-import posix
 import sys
 import threading
 from collections.abc import Iterator
 from typing import Any
 
 from tessel.ambient.installed import _around
+from tessel.values._guard import open_files
 from tessel.values.modules import is_user_file
 
 _REMOTE = (
@@ -108,8 +108,5 @@ def _is_incidental() -> bool:
 
 
 def _open_paths() -> set[str]:
-    paths = set()
-    for descriptor in posix.listdir("/proc/self/fd"):
-        with contextlib.suppress(OSError):
-            paths.add(posix.readlink(f"/proc/self/fd/{descriptor}"))
-    return paths
+    """A listing by `os` would count as the script's own, and wait for its tasks."""
+    return {path for path, _ in open_files(0)}
