@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.scripts import SCRIPT, assert_same, run_with_oracle
+from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
 
 START = """
 import os, sys, time
@@ -67,3 +67,35 @@ AFTER_A_SETTER = {
 @pytest.mark.parametrize("name", AFTER_A_SETTER)
 def test_an_import_finds_what_an_earlier_task_has_set(name, seer, cluster, tmp_path):
     assert_same(*run_with_oracle(cluster.runner, tmp_path, study(seer, **AFTER_A_SETTER[name])))
+
+
+LAST_CALL = """
+import os, sys, time
+sys.path.append(os.path.abspath("site-packages"))
+from tessel import sync, task, untracked
+go = untracked(sys.argv[1])
+@task
+def prepare():
+    import setter
+@task
+def simulate():
+    while not os.path.exists(go):
+        time.sleep(0.01)
+@task
+def publish(*_):
+    print("ran", file=sys.stderr)
+    import seer
+    return seer.FOUND
+first = prepare()
+last = publish(first, simulate())
+sync(first)
+open(go, "w").close()
+print(last)
+"""
+
+
+def test_a_lone_call_is_given_what_earlier_calls_imports_have_set(cluster, tmp_path):
+    seer = SEERS["reads"].replace("CASE", "PLUGINS")
+    write_files(tmp_path, {SCRIPT: LAST_CALL, "site-packages/seer.py": seer, **SETTERS})
+    outcome = cluster.runner.run(tmp_path, args=[str(tmp_path / "go")])
+    assert (outcome.stdout, outcome.stderr.count("ran\n")) == ("here\n", 1), str(outcome)

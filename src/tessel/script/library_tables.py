@@ -1,11 +1,13 @@
 """A library's table of constants inside written objects, as climlab's orbit is in all its models.
 
-Whatever a written object holds counts as written, so objects that share a table would wait for each
-other, and so would each line that builds a further one. A function's first call with such a table
-is therefore waited for. If it leaves the table as it was, later objects only *borrow* it: a task of
-Tessel's gets the table as a read argument, and stores it in the object. From there on it is a copy
-like any other, which `objects.sharing` follows: a sync puts the script's own back, and a task that
-changes it is refused.
+Whatever a written object holds counts as written, so objects that share a table wait for each
+other, and so does each line that builds a further one. The objects of a `stateless` task only
+*borrow* it: a task of Tessel's gets the table as a read argument, and stores it in the object. From
+there on it is a copy like any other, which `objects.sharing` follows. A sync puts the script's own
+back, and a task that changes it is refused.
+
+Without the declaration, that refusal would stop scripts that are right when they wait. See
+journal/library-tables.md.
 """
 
 from collections.abc import Callable
@@ -34,29 +36,24 @@ class LibraryTables:
         global after_change
         self._objects, self._release, after_change = objects, release, self._recall_changed
         self.loans = 0  #: How many tasks have made one.
-        #: By a table's id and a function's code: the table's bytes before that one's first call.
-        self._firsts: dict[tuple[int, object], bytes] = {}
-        self._is_left_alone: dict[tuple[int, object], bool] = {}
+        self._refused: set[int] = set()  # The ids of tables that an object could not do without.
+        self._first_holders: dict[int, int] = {}  # By id, as the tables are.
         self._lent: dict[int, tuple[Table, bytes]] = {}
 
-    def review(self, plan: Plan, site: Site) -> bool:
-        """Return whether a call that is about to be made has to be waited for."""
-        code, must_wait = getattr(site.function, "__code__", None), False
-        for output in plan.outputs if code and settings.watched else ():
+    def review(self, plan: Plan, site: Site, *, is_stateless: bool) -> None:
+        """Come before a call is submitted."""
+        for output in plan.outputs if settings.watched else ():
             members = output[1] if type(output) is tuple else None
-            tables = [each for each in (members or [])[1:] if _is_table(each)]
-            for table in tables:
-                key, now = (id(table), code), codec.dumps(table)
-                if key in self._firsts:
-                    self._is_left_alone.setdefault(key, self._firsts[key] == now)
-                else:
-                    self._firsts[key], must_wait = now, True
-            tables = [table for table in tables if self._is_left_alone.get((id(table), code))]
-            if members and tables and len(plan.items) == len(plan.outputs):
+            found = filter(_is_table, (members or [])[1:])
+            tables = [table for table in found if id(table) not in self._refused]
+            if not (members and tables):
+                continue
+            if is_stateless and len(plan.items) == len(plan.outputs):  # No two share a version.
                 raise NeedsLoan(members[0], tables)
-        return must_wait
+            if self._first_holders.setdefault(id(tables[0]), id(members[0])) != id(members[0]):
+                _advise(site, tables[0])
 
-    def lend(self, need: NeedsLoan, site: Site, submit: Callable[..., tuple[Any, ...]]) -> bool:
+    def lend(self, need: NeedsLoan, submit: Callable[..., tuple[Any, ...]]) -> bool:
         """`submit` makes a call of `builtin.put_in`. Return whether that has to be waited for."""
         borrower, tables = need.borrower, need.tables
         stand_ins = [table.copy() for table in tables]
@@ -74,8 +71,7 @@ class LibraryTables:
         finally:
             if is_swapped:
                 builtin.replace_among(objects, stand_ins, tables)
-        code = getattr(site.function, "__code__", None)
-        self._is_left_alone |= {(id(table), code): False for table in tables}
+        self._refused.update(map(id, tables))
         return False
 
     def _recall_changed(self) -> None:
@@ -86,6 +82,15 @@ class LibraryTables:
             self._lent.clear()
 
 
+def _advise(site: Site, table: Table) -> None:
+    name = ".".join(map(str, settings.path_of(table)))
+    site.advise_if_repeated(
+        f"calls of {site.name} wait for each other, since the objects that they write all hold"
+        f" {name}. Give each its own copy, or if no call changes what a library keeps, say so with"
+        " @task(stateless=True)."
+    )
+
+
 def _is_table(item: object) -> bool:
     if type(item) is not dict or not item or not (path := settings.path_of(item)):
         return False
@@ -93,5 +98,5 @@ def _is_table(item: object) -> bool:
 
 
 def _is_librarys_holder(item: object) -> bool:
-    """Say whether this is a library's own object that may hold a table. It must get no stand-in."""
+    """Say whether this is a library's own object, which must get no stand-in."""
     return type(item) is not tuple and bool(settings.path_of(item)) and not _is_table(item)

@@ -199,8 +199,8 @@ class Plan:
         "_regions",
         "_replaced",
         "_together",
+        "has_records",
         "items",
-        "must_wait",
         "outputs",
         "writes",
     )
@@ -214,7 +214,7 @@ class Plan:
         #: For each write: a future or cell that continues, a cell's logs, or a new cell's members.
         self.outputs: list[Future | Cell | tuple[Cell, list[object] | None]] = []
         self.items: list[object] = []  #: For each write, the argument.
-        self.must_wait = False  #: As for a record, which no trap can guard.
+        self.has_records = False  #: No trap can guard a record, so the call must wait.
         self._objects = objects
         self._claimed: set[int] = set()  # Ids of the cells and objects that the task gets.
         self._replaced: set[int] = set()  # Ids of those that it gets a stand-in for.
@@ -233,7 +233,7 @@ class Plan:
     def write(self, item: Any, mode: Mode) -> object:
         """Plan to write one object, and return what to pass in its place."""
         if issubclass(type(item), np.void):  # It is made again, from a view that is written.
-            self.must_wait = True
+            self.has_records = True
             self._records.append(record := Apply(operator.getitem, view := item[...], ()))
             self.write(view, Mode.READ_WRITE)
             return record
