@@ -11,7 +11,7 @@ journal/library-tables.md.
 """
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeGuard
 
 from tessel.ambient.installed import places, settings
 from tessel.objects.renaming.objects import Objects
@@ -91,7 +91,7 @@ def _advise(site: Site, table: Table) -> None:
     )
 
 
-def _is_table(item: object) -> bool:
+def _is_table(item: object) -> TypeGuard[Table]:
     if type(item) is not dict or not item or not (path := settings.path_of(item)):
         return False
     return places.is_public(path) and ATOMS.issuperset(map(type, (*item, *item.values())))

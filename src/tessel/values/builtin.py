@@ -41,7 +41,7 @@ def replace_among(objects: list[Any], olds: list[Any], news: list[Any]) -> None:
         if type(item) is list:
             item[:] = [changes.get(id(each), each) for each in item]
         for names in item, own_dict(item):
-            if issubclass(type(names), dict):
+            if names is not None and issubclass(type(names), dict):
                 found = {k: changes[id(v)] for k, v in dict.items(names) if id(v) in changes}
                 dict.update(names, found)
 

@@ -170,9 +170,15 @@ def _own_classes(module_count: int) -> list[Any]:
         each
         for name, module in [*sys.modules.items()]
         if name.startswith("tessel.") and "._" not in name  # Compiled ones wrap a library's code.
-        for each in [*vars(module).values()]
-        if issubclass(type(each), type) and each.__module__ == name and not issubclass(each, dict)
+        for each in _classes_in(name, len(vars(module)))
     ]
+
+
+@functools.cache
+def _classes_in(name: str, size: int) -> list[Any]:
+    """A module grows for as long as it is being imported."""
+    classes = (each for each in [*vars(sys.modules[name]).values()] if issubclass(type(each), type))
+    return [each for each in classes if each.__module__ == name and not issubclass(each, dict)]
 
 
 def reach(roots: list[Any]) -> tuple[list[Any], bytes]:

@@ -17,6 +17,7 @@ from tessel.worker.files.footprint import How, Read
 from tessel.worker.files.listings import Listings
 
 _MAX_FILLING_CALLS = 32  # A cache with an entry for each call would make each look at all files.
+_of_template: set[str] = set()  # Modules.
 
 
 @dataclass
@@ -34,6 +35,7 @@ class Retained:
         self._of_caches: dict[Any, _Sources] = {}
         self._code: set[str] = set()  # Modules and libraries.
         self._modules = 0  # How many there were when they were last searched.
+        self._real_files: dict[str, str] = {}  # Of those that the template lacks.
         self._reached: list[_Sources] = []  # Of the caches that the running call can use.
         self.filled: set[Any] = set()  #: Caches, by the running call.
 
@@ -89,9 +91,16 @@ class Retained:
         if self._modules == len(sys.modules):
             return set()
         self._modules = len(sys.modules)
-        modules = (each for each in list(sys.modules.values()) if type(each) is type(sys))
-        files = (vars(module).get("__file__") for module in modules)
-        return {os.path.realpath(file) for file in files if type(file) is str}
+        modules = (sys.modules.get(name) for name in set(sys.modules) - _of_template)
+        files = (vars(each).get("__file__") for each in modules if type(each) is type(sys))
+        for file in {file for file in files if type(file) is str} - self._real_files.keys():
+            self._real_files[file] = os.path.realpath(file)
+        return set(self._real_files.values())
+
+
+def note_template() -> None:
+    """No call will have read the files of the modules that are loaded by now."""
+    _of_template.update(sys.modules)
 
 
 def _is_loaded_library(path: str) -> bool:
