@@ -99,6 +99,27 @@ LOOPS = {
             first = float(model(member, counts=False))
             print(model(member, first))
         """,
+    "awaits its last call in the next turn": """
+        last = None
+        for member in range(MEMBERS):
+            first = float(model(member, counts=False))
+            print(last)
+            last = model(member, first)
+        """,
+    "collects in a comprehension, from the first turn": """
+        for member in range(WAITS, MEMBERS):
+            parts = [model(member, part) for part in range(2)]
+            print([float(part) for part in parts])
+        """,
+    "changes the process after its first wait": """
+        @task
+        def sensitive(member):
+            meet(member, member == WAITS or "SEEN" in os.environ)
+            return member
+        for member in range(WAITS, MEMBERS):
+            print(sensitive(member))
+            os.environ["SEEN"] = "1"
+        """,
     "waits at every step": """
         for member in range(MEMBERS):
             x = 0.0
@@ -212,6 +233,10 @@ def test_relays_finish_turns_if_no_finisher_fits(run, loop):
 def test_a_script_that_never_waits_in_a_loop_has_no_scout(run):
     text = "print(tessel.sync([model(member, counts=False) for member in range(MEMBERS)]))"
     assert "ahead: scouts" not in run(text).report
+
+
+def test_no_advice_is_given_on_waits_that_scouts_make_harmless(run):
+    assert "each call" not in run(LOOPS["retries"], TESSEL_PROGRESS="off").stderr
 
 
 def test_with_the_switch_off_there_is_no_scout(run):

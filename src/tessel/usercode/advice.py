@@ -5,6 +5,7 @@ The reason is read from the stack of the thread that waits, so no wait has to re
 
 import ast
 import itertools
+import re
 import sys
 from collections.abc import Iterator
 from types import FrameType
@@ -58,11 +59,18 @@ _BY_FUNCTION = {
     "script.printing.output.Output._before_child": _FILES,
 }
 _told: dict[str, Advice] = {}
+_put_off: dict[str, Advice] = {}
+has_scouts = False  #: Whether run-ahead is at work on the script's loop.
 
 
 def tell(site: str, advice: Advice) -> None:
-    """Say why the line at `file:line` waits."""
-    if is_news(site, advice):
+    """Say why the line at `file:line` is slow.
+
+    Scouts may fill the slots while it waits. It is then named only once idle slots are seen.
+    """
+    if has_scouts and re.search(r"\bwaits?\b", advice.problem):
+        _put_off[site] = advice
+    elif is_news(site, advice):
         file, _, line = site.rpartition(":")
         print(f"tessel: {file}, line {line}: {advice}", file=sys.stderr)
 
@@ -76,7 +84,8 @@ def is_news(site: str, advice: Advice) -> bool:
 
 def diagnose(frame: FrameType) -> Advice | None:
     """Say why this thread waits in a frame of the user's. Return None for a sync or barrier."""
-    if told := _told.get(f"{frame.f_code.co_filename}:{frame.f_lineno}"):
+    site = f"{frame.f_code.co_filename}:{frame.f_lineno}"
+    if told := _told.get(site) or _put_off.get(site):
         return told
     # With this frame in it, the list would be a cycle, and keep the script's dropped files open.
     inner = list(itertools.takewhile(lambda each: each is not frame, _outwards(sys._getframe(1))))

@@ -18,6 +18,7 @@ from tessel.protocol import ahead
 from tessel.script.ahead.ending import end_scout, trace
 from tessel.script.ahead.link import AheadLink, ScoutLink, Wait
 from tessel.script.start import handlers
+from tessel.usercode import advice
 from tessel.usercode.gating import turns
 from tessel.values import origin
 from tessel.values.software import installed_folders
@@ -112,6 +113,7 @@ class Guard:
         try:
             result = deed()
             self.is_following = bool(self._forker and self._forker.script.is_following)
+            advice.has_scouts = self.is_following and bool(self._forker and self._forker.forks)
         except Exception as error:
             if self._forker and self._forker.is_in_scout:
                 end_scout(error)
@@ -143,5 +145,5 @@ class Guard:
 
     def _stop_listening(self) -> None:
         """The user's own fork must not speak on the script's line, whatever loops it goes on in."""
-        self._is_on = self.is_following = False
+        self._is_on = self.is_following = advice.has_scouts = False
         self._link.role = turns.listener = None
