@@ -112,12 +112,14 @@ LOOPS = {
             print([float(part) for part in parts])
         """,
     "changes the process after its first wait": """
-        @task
-        def sensitive(member):
-            meet(member, member == WAITS or "SEEN" in os.environ)
-            return member
-        for member in range(WAITS, MEMBERS):
-            print(sensitive(member))
+        first, changed_turns = None, 0
+        for member in range(WAITS, 20):
+            changed_turns += "SEEN" in os.environ
+            if changed_turns == 2 and first is None:  # This lookout has become the spine.
+                meet(member, True)
+                time.sleep(999)
+            print(result := model(member, counts=member == WAITS))
+            first = result if member == WAITS else first
             os.environ["SEEN"] = "1"
         """,
     "waits at every step": """
