@@ -28,7 +28,10 @@ is_sparing = False
 
 
 def flush_open_files() -> None:
-    objects = gc.get_objects()
+    flush_files_among(gc.get_objects())
+
+
+def flush_files_among(objects: list[Any]) -> None:
     are_files = map(issubclass, map(type, objects), itertools.repeat(_BUFFERED))
     for item in itertools.compress(objects, are_files):
         with suppress(OSError, ValueError):

@@ -112,13 +112,15 @@ def run_to_the_end(execute: Callable[[], None]) -> NoReturn:
     if is_stranded:
         stranded.exit_with(status)
 
-    from tessel.script.start import teardown
+    from tessel.script.start import last_collections, teardown
 
     if os.getpid() == process and isinstance(error, KeyboardInterrupt):
         from tessel.script.start import half_written
 
         with suppress(KeyboardInterrupt), half_written.put_back():
             _run_exit_handlers()
+    if os.getpid() == process:
+        last_collections.skip_if_idle()
     teardown.arrange()
     sys.exit(status)
 

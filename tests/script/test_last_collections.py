@@ -1,0 +1,60 @@
+"""The exit skips its garbage collections only where nobody could tell."""
+
+import pytest
+
+from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
+
+START = """
+import gc, os, sys
+sys.path.append(os.path.abspath("site-packages"))
+import keeper, netCDF4
+from tessel import task
+print(task(abs)(-1), flush=True)
+gc.disable()
+class Ring:
+    def __init__(self, *held):
+        self.own, self.held = self, held
+"""
+KEEPER = """
+import os
+class Loud:
+    def __del__(self, write=os.write):
+        write(1, b"gone")
+def turns(write=os.write):
+    try:
+        yield
+    finally:
+        write(1, b"closed")
+"""
+DATASET = """
+data = netCDF4.Dataset("out.nc", "w", format="NETCDF3_CLASSIC", {})
+data.createDimension("time", None)
+data.createVariable("x", "f8", "time")[:] = [1.0, 2.0]
+"""
+ENDINGS = {
+    "a-librarys-finalizer": "ring = Ring(keeper.Loud())",
+    "a-dataset": DATASET.format(""),
+    "a-dataset-in-memory": DATASET.format("diskless=True, persist=True"),
+    "a-generator": "ring = Ring(keeper.turns()); next(ring.held[0])",
+}
+
+
+@pytest.mark.parametrize("name", ENDINGS)
+def test_what_a_cycle_holds_is_finished(name, cluster, tmp_path):
+    files = {SCRIPT: START + ENDINGS[name], "site-packages/keeper.py": KEEPER}
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
+
+
+def test_a_plain_script_has_none(cluster, tmp_path):
+    script = """
+        import gc, os, sys
+        from tessel import task
+        print(task(abs)(-1))
+        gc.callbacks.append(
+            lambda *_, write=os.write, is_late=sys.is_finalizing, live=gc.get_objects:
+            is_late() and len(live()) > 10_000 and write(2, b"collected")
+        )
+    """
+    write_files(tmp_path, {SCRIPT: script})
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.stdout == "1\n" and "collected" not in outcome.stderr, str(outcome)
