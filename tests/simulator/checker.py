@@ -15,6 +15,7 @@ class Checker:
     def __init__(self, world):
         self._world = world
         self.destroyed = set()  # Extents of which faults have taken every copy.
+        self.awaited = set()  # Extents that have been needed while no node in reach had them.
         self.edited = False
         self.live = {}  # Extents by number, as the ledger has them.
         self._by_pack = defaultdict(dict)
@@ -164,6 +165,10 @@ class Checker:
     def inspect(self, master):
         """Check the master's counters against the graph, now and then."""
         names, tickets = self._run.program.names, master.graph.tasks.ticket
+        for number in master.lineage.being_remade if master is self._run.master else ():
+            for each in master.graph.extents.with_bases(number):
+                if each in self.live and not master.copies.holders(each):
+                    self.awaited.add(self.live[each])
         revived = master.lineage.revived if master is self._run.master else ()
         if any(names[tickets[task]] not in self._needed for task in revived):
             self._find_needed()
@@ -221,7 +226,8 @@ class Checker:
         unchecked = [names[v] for unit in units for _, versions in unit.redone for v in versions]
         if not again <= self._needed:  # This batch may have revoked a reader, or freed an output.
             self._find_needed(freed)
-        assert again <= self._needed and (self.redoing or not again), "a done task ran again"
+        has_cause = self.redoing or self.awaited
+        assert again <= self._needed and (has_cause or not again), "a done task ran again"
         self._unchecked.update(unchecked)
         for version in unchecked if self.edited else ():
             self._truth.pop(version, None)
@@ -246,7 +252,8 @@ class Checker:
             is_dropped = number in self._run.dropped and number not in self._run.synced
             is_freed = self._places.get(version) in freed and version not in wanted
             may_go = version in shared or is_freed
-            return not extent or extent in self.destroyed or (is_dropped and may_go)
+            is_lost = extent in self.destroyed or extent in self.awaited
+            return not extent or is_lost or (is_dropped and may_go)
 
         def makers(versions):
             return [(version[0], 0) for version in filter(is_gone, versions)]

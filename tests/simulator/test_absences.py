@@ -1,11 +1,13 @@
 """Nodes that are lost for good are waited for once."""
 
 from tessel.core.lineage import ABSENCE_SECONDS
+from tests.simulator.nodes import Workers
 from tests.simulator.program import LARGE_BYTES, Call, Program
 from tests.simulator.world import World, scaled_down
 
 
-def test_values_that_are_synced_one_by_one_share_one_wait_for_their_nodes(tmp_path):
+def test_values_that_are_synced_one_by_one_share_one_wait_for_their_nodes(tmp_path, monkeypatch):
+    monkeypatch.setattr(Workers, "goes_outside", lambda *_: True)  # So no remake ends the wait.
     with scaled_down():
         world = World(0, tmp_path, nodes=4)
         world.store_bytes, values = 10**9, [2, 4, 6, 8]

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from tessel.core import reruns, twins
-from tessel.core.dispatch import Dispatcher
+from tessel.node.cores import Cores
 from tests.simulator.nodes import Workers
 from tests.simulator.test_laggards import SLOW, cluster, waves
 from tests.simulator.world import World, simulate
@@ -136,10 +136,10 @@ def test_the_promises_hold_while_twins_race_among_other_faults(mode, monkeypatch
     monkeypatch.setattr(twins.Twins, "_points_at", lambda *_: True)
     monkeypatch.setattr(twins.Laggards, "are_few", lambda *_: True)
     monkeypatch.setattr(reruns.Reruns, "on_lost", lambda self, *_: setattr(self, "_until", 1e9))
-    take_over, overbook = twins.Twins._take_over, Dispatcher.overbook
+    take_over, overbook = twins.Twins._take_over, Cores._overbook
     with (
         mock.patch.object(twins.Twins, "_take_over", autospec=True, side_effect=take_over) as won,
-        mock.patch.object(Dispatcher, "overbook", autospec=True, side_effect=overbook) as extra,
+        mock.patch.object(Cores, "_overbook", autospec=True, side_effect=overbook) as extra,
     ):
         for seed in range(10):
             simulate(seed, 4, FAULTS, bundled=mode == "bundled", coupled=mode == "coupled")

@@ -10,8 +10,6 @@ from tessel.core.columns import gather
 from tessel.core.dispatch import Dispatcher
 from tessel.core.graph import Graph
 from tessel.core.hosts import Host
-from tessel.core.placement import weight
-from tessel.protocol.ahead import FAR
 from tessel.protocol.nodes import extra_cores
 
 LONG_SECONDS = 2.0  #: A function that has yet to be timed counts as long too.
@@ -31,30 +29,13 @@ class Reruns:
             self._until = now + _MOMENT_SECONDS
 
     def advance(self, now: float) -> None:
-        """Call before each round of dispatch. Chains in tours take turns at the cores anyway."""
-        dispatcher, placement = self._dispatcher, self._placement
-        if now >= self._until or dispatcher.space.tight or dispatcher.tours.are_under_way:
-            return
-        ready = self._graph.ready_count
-        if not (ready and placement.open_cores < placement.load + ready <= 2 * placement.cores):
-            return
-        hosts = (host for host in placement.usable if host.open_cores and not host.is_in_team)
-        room = {host: host.open_cores + extra_cores(host.share) - host.load for host in hosts}
-        if ready > sum(max(0, cores) for cores in room.values()):
-            return
-        order = sorted(room, key=room.__getitem__, reverse=True)
-        while (task := dispatcher.ready.first()) and (host := self._choose(task, order, now)):
-            order.remove(host)
-            order.append(host)
-            dispatcher.overbook(task, host, now)
+        """Call before each round of dispatch."""
+        self._placement.set_overbooking(is_on=now < self._until and self._are_few_left())
 
-    def _choose(self, task: int, hosts: list[Host], now: float) -> Host | None:
-        graph, walltimes = self._graph, self._dispatcher.walltimes
-        kind = graph.kinds[graph.tasks.kind[task]]
-        if kind.gpus or kind.nodes or task >= FAR:
-            return None
-        for host in filter(walltimes.test_for(task, now) if walltimes.apply else None, hosts):
-            has_room = host.load + weight(kind, host) <= host.open_cores + extra_cores(host.share)
-            if has_room and host.member.size.holds(kind.size):
-                return host
-        return None
+    def _are_few_left(self) -> bool:
+        """Chains in tours take turns at the cores anyway."""
+        placement, ready = self._placement, self._graph.ready_count
+        excess = placement.load + ready - placement.open_cores
+        if not (ready and 0 < excess <= placement.cores) or self._dispatcher.tours.are_under_way:
+            return False
+        return excess <= sum(extra_cores(h.share) for h in placement.usable if h.open_cores)

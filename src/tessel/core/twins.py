@@ -16,7 +16,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from tessel.core.attempts import Stage, Unit
-from tessel.core.columns import fill, gather
+from tessel.core.columns import gather
 from tessel.core.commits import Commits
 from tessel.core.dispatch import Dispatcher
 from tessel.core.graph import Graph
@@ -27,7 +27,7 @@ from tessel.core.step import Outbox
 from tessel.core.undeclared.forwarding import Forwarding
 from tessel.core.underway import Underway
 from tessel.protocol.ahead import FAR
-from tessel.protocol.nodes import Cancel, Cause, Ran, Returned
+from tessel.protocol.nodes import Cause, Ran, Returned
 from tessel.protocol.twins import Fence, Fenced, Unfence
 
 LEAST_SECONDS = 1.0  #: No unit is overdue sooner.
@@ -42,7 +42,6 @@ _ASKS_A_LENGTH = 4
 class _Race:
     first: Unit
     twin: Unit
-    floor: int  # The twin's; see `Report.floor`.
 
 
 class Twins:
@@ -205,12 +204,8 @@ class Twins:
         plan.body.is_twin = True
         if not (hosts and all(v < 0 or graph.versions.extent[v] for v in plan.needed)):
             return False
-        floors = gather(graph.tasks.floor, tasks)
-        twin, floor = dispatcher.send_aside(plan, hosts, now), graph.tasks.floor[tasks[0]]
-        for task, old in zip(tasks, floors, strict=True):
-            graph.tasks.floor[task] = old
-        if twin:
-            self._races[first.number] = self._races[twin.number] = _Race(first, twin, floor)
+        if twin := dispatcher.send_aside(plan, hosts, now):
+            self._races[first.number] = self._races[twin.number] = _Race(first, twin)
             self.started += 1
         return bool(twin)
 
@@ -221,19 +216,16 @@ class Twins:
     def _take_over(self, race: _Race) -> None:
         first, twin = race.first, race.twin
         del self._races[first.number], self._races[twin.number]
-        twin.tasks, first.tasks, twin.cut = first.tasks, [], True
+        tasks, first.tasks = first.tasks, []
         self._commits.squash(first)
-        self._underway.units[twin.number] = twin
-        fill(self._graph.tasks.floor, twin.tasks, race.floor)
+        self._dispatcher.take_in_aside(twin, tasks)
         self.won += 1
 
     def _call_off(self, race: _Race, *, is_final: bool = False) -> None:
         first, twin = race.first, race.twin
-        assert first.host is not None and twin.host is not None
+        assert first.host is not None
         del self._races[first.number], self._races[twin.number]
-        self._underway.count(twin, -1)
-        self._commits.squash(twin)
-        self._outbox.send(twin.host, Cancel(twin.number))
+        self._dispatcher.cancel_aside(twin)
         self._outbox.send(first.host, Unfence(first.number))
         if is_final:
             self._ask_at[first.number] = math.inf
