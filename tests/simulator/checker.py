@@ -15,7 +15,7 @@ class Checker:
     def __init__(self, world):
         self._world = world
         self.destroyed = set()  # Extents of which faults have taken every copy.
-        self.awaited = set()  # Extents that have been needed while no node in reach had them.
+        self.awaited = set()  # Extents that were being made again while no node in reach had them.
         self.edited = False
         self.live = {}  # Extents by number, as the ledger has them.
         self._by_pack = defaultdict(dict)
@@ -262,6 +262,7 @@ class Checker:
         shared = {version for version, number in self._places.items() if counts[number] > 1}
         wanted = [names[version] for version in self._run.synced if version > 0]
         wanted += filter(self._stored.__contains__, inputs)  # Reports.
+        wanted += (v for v, number in self._places.items() if self.live.get(number) in self.awaited)
         wanted += (version for call in inputs.keys() - self._done for version in inputs[call])
         todo = makers(wanted) + [c for version in self._unchecked for c in self._readers[version]]
         found, todo = set(), [*todo, *self._needed]

@@ -119,9 +119,11 @@ class Remakes:
         """A sum's logs, say, are not asked for until the last of their batch has been made."""
         graph, references = self._graph, self._graph.extents.references
         gone = {e for pack in packs if not pack.copies for e in pack.extents if references[e] > 0}
+        gone -= graph.extents.cache.keys()
         extents = graph.versions.extent[: graph.next_ticket] if gone else ()
         for version in compress(count(), map(gone.__contains__, extents)):
-            if any(graph.tasks.state[reader] <= READY for reader in graph.readers(version)):
+            # If all its readers are done, it is most likely kept only for a resume, or as an anchor.
+            if min(gather(graph.tasks.state, [*graph.readers(version)]), default=READY) <= READY:
                 self._foreseen[version] = graph.versions.extent[version]
 
     def _wanted(self, now: float) -> list[int]:
