@@ -91,12 +91,22 @@ class paused:
 
 
 #: Add this to a thread's count. Above 0, the paths that it misses are no looks of the script's.
-own_looks = _library.tessel_log_own_looks
+own_looks = ctypes.PYFUNCTYPE(None, ctypes.c_int)(("tessel_log_own_looks", _library))
 
 
 def exempt(prefix: str) -> None:
     """Leave out the real paths that begin so. With a final slash, that includes the folder."""
     _library.tessel_log_add_rule(os.fsencode(prefix), False)
+
+
+def watch_installed(folders: Iterable[str]) -> None:
+    """From now on, count the script's and its programs' changes in these. Call it only once."""
+    for number, folder in enumerate(folders):
+        _library.tessel_log_watch_installed(number, os.fsencode(f"{folder}/"))
+
+
+#: Returns that count. It keeps the interpreter's lock, and so is quick.
+installed_changes = ctypes.PyDLL(None, handle=_library._handle).tessel_log_installed_changes
 
 
 def track(prefix: str) -> None:
