@@ -109,6 +109,9 @@ class Workers:
     def fence(self, unit):
         return False
 
+    def has_used_files(self, unit):
+        return True
+
     def unfence(self, unit):
         pass
 

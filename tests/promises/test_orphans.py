@@ -216,3 +216,57 @@ def test_standard_error_that_was_lost_on_its_way_is_sent_again(job):
         lose_what_is_unread(processes[1])
         send(processes, signal.SIGCONT)
         job.check(run)
+
+
+PRIVATE = """
+    import os, sys, time
+    from pathlib import Path
+    import tessel
+
+    gate, rows = sys.argv[1], tessel.untracked(sys.argv[2])
+
+    @tessel.task
+    def model(name, forcing: tessel.ReadFile, history: tessel.WriteFile):
+        first = Path("setting").read_text() if name == "reads first" else ""
+        began = time.time()
+        time.sleep(2.5)
+        os.write(2, b"under way\\n")
+        while not os.path.exists(gate):
+            time.sleep(0.05)
+        if name == "has an effect":
+            with open(rows, "a") as file:
+                file.write("row\\n")
+        print(name, first, Path("setting").read_text() if name == "reads last" else "")
+        Path(history).write_text(Path(forcing).read_text())
+        return began
+
+    Path("setting").write_text(Path(sys.argv[3]).read_text())
+    started = time.time()
+    names = "private", "reads first", "reads last", "has an effect"
+    began = tessel.sync([model(name, "forcing", f"{name}.out") for name in names])
+    tessel.barrier()
+    assert Path("private.out").stat().st_mtime >= Path("setting").stat().st_mtime
+    print([name for name, when in zip(names, began) if when < started])
+"""
+
+
+@pytest.mark.parametrize("with_master", [False, True])
+def test_the_next_run_takes_over_only_what_cannot_have_met_it(testbed, gate, with_master):
+    folder, rows, source = (testbed.folder / name for name in ("work", "rows", "source"))
+    write_files(folder, {"script.py": PRIVATE, "forcing": "forcing"})
+    runner = Runner((*TESSEL, "run", "--cluster", str(testbed.cluster)))
+    source.write_text("old")
+    with runner.start(folder, args=[gate, rows, source]) as run:
+        run.wait_for(lambda: run.stderr.count("under way") == 4, "the tasks to start")
+        script = psutil.Process(run.pid)
+        (master,) = (each for each in script.children() if "tessel.master" in each.cmdline())
+        send([master, script] if with_master else [script], signal.SIGKILL)
+        wait_until(lambda: not is_alive(master), "the master to end")
+    source.write_text("new")
+    with runner.start(folder, args=[gate, rows, source]) as run:
+        run.wait_for(lambda: "carrying on with" in run.stderr, "an adoption")
+        gate.touch()
+        outcome = run.finish()
+    lines = "private  ", "reads first new ", "reads last  new", "has an effect  ", "['private']"
+    assert outcome.stdout.splitlines() == [*lines], outcome.stderr
+    assert rows.read_text() == "row\n" and (folder / "private.out").read_text() == "forcing"

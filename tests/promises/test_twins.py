@@ -1,27 +1,24 @@
 """With real workers, a twin overtakes a stuck task, and no outside effect comes twice."""
 
 import json
-import subprocess
 
 import pytest
 
 from tests.promises.jobs import TESSEL
 from tests.support.scripts import Runner, write_files
 
-# A look at an untracked path would keep a task from getting a twin, so the gate is a process.
 COMMON = """
 import os, sys, time
 from pathlib import Path
-import psutil
 import tessel
 
-rows, gate, slow_node = tessel.untracked(sys.argv[1]), *map(int, sys.argv[2:])
+rows, gate, niceness = tessel.untracked(sys.argv[1]), sys.argv[2], os.nice(0)
 
 def is_on_slow_node():
-    return slow_node in [each.pid for each in psutil.Process().parents()]
+    return os.nice(0) > niceness
 
 def await_gate():
-    while os.path.exists(f"/proc/{gate}"):
+    while not os.path.exists(gate):
         time.sleep(0.05)
 
 def add_row(member):
@@ -38,12 +35,7 @@ class Job:
     def start(self, text):
         write_files(self.folder, {"script.py": COMMON + text})
         runner = Runner((*TESSEL, "run", "--cluster", str(self._testbed.cluster)))
-        numbers = self._gate.pid, self._testbed.nodes[0].process.pid
-        return runner.start(self.folder, args=[self.rows, *map(str, numbers)])
-
-    def open_gate(self):
-        self._gate.kill()
-        self._gate.wait()
+        return runner.start(self.folder, args=[self.rows, self._gate])
 
     def busy_cores(self):
         nodes = json.loads(self._testbed.command("status", "--json").stdout)["nodes"]
@@ -51,10 +43,10 @@ class Job:
 
 
 @pytest.fixture
-def job(testbed):
-    with subprocess.Popen(["sleep", "1000"]) as gate:
-        yield (job := Job(testbed, gate))
-        job.open_gate()
+def job(testbed, gate):
+    for process in testbed.nodes[0].family():
+        process.nice(process.nice() + 1)
+    return Job(testbed, gate)
 
 
 STUCK = """
@@ -96,11 +88,11 @@ tessel.sync(done)
 """
 
 
-def test_both_attempts_end_before_an_effect_and_a_third_has_it(job):
+def test_both_attempts_end_before_an_effect_and_a_third_has_it(job, gate):
     with job.start(LATE_EFFECT) as run:
         run.wait_for(lambda: "others are done" in run.stderr, "the quick tasks")
         run.wait_for(lambda: sorted(job.busy_cores()) == [0, 2, 2], "the twin")
-        job.open_gate()
+        gate.touch()
         outcome = run.finish()
     assert outcome.status == 0 and job.rows.read_text() == "0\n"
     assert "twice" not in outcome.stderr

@@ -107,6 +107,9 @@ class Workers:
             self._fenced.add(unit)
         return unit in self.running and unit in self._fenced
 
+    def has_used_files(self, unit):
+        return False
+
     def unfence(self, unit):
         self._fenced.discard(unit)
 
@@ -226,4 +229,4 @@ class Workers:
         outcome = Outcome(len(seconds), failed, 0, stored, seconds, sum(seconds))
         outcome.reports, outcome.raised = body.reports(stored), outputs.raised
         outcome.went_outside = unit in self._exposed
-        return Finished(outcome, parts)
+        return Finished(outcome, parts, was_private=unit not in self._exposed)

@@ -12,6 +12,7 @@ from tessel.node import orphans
 from tessel.node.writer import PackWriter
 from tessel.protocol.nodes import Stop
 from tessel.protocol.offers import Adopt
+from tessel.protocol.tags import USED
 from tests.simulator.faults import Faults
 from tests.simulator.neighbour import Neighbour
 from tests.simulator.nodes import Workers
@@ -131,7 +132,69 @@ def test_an_adopted_task_is_not_said_to_have_run_again(story, loss):
 
 @pytest.mark.parametrize("silently", [False, True], ids=["killed", "its machine is lost"])
 @pytest.mark.parametrize("back_at", [40, 500])
-def test_the_next_run_ends_them_and_takes_nothing(story, silently, back_at):
+def test_the_next_run_takes_them_over(story, silently, back_at):
+    story.begin(script(*members(6)))
+    story.at(30)
+    story.world.run.kill(silently)
+    story.at(back_at)
+    story.world.start_run()
+    assert story.finish() == max(100, back_at) and not story.repeated
+
+
+def test_a_third_run_takes_them_over_too(story):
+    story.begin(script(*members(6)))
+    for seconds in 30, 60:
+        story.at(seconds)
+        story.world.run.kill()
+        story.world.start_run()
+    assert story.finish() == 100 and not story.repeated
+
+
+def test_an_edited_script_takes_over_only_the_same_calls(story):
+    story.begin(first := script(*members(6)))
+    story.at(30)
+    story.world.run.kill()
+    story.begin(script(*members(3), *(call(f"new {n}", 100) for n in range(3)), before=first))
+    assert story.finish() == 130 and not story.repeated
+
+
+def test_those_whose_calls_come_later_make_way_for_what_the_script_waits_for(story):
+    story.begin(first := script(call("quick", 1), ("sync", [2]), *members(6)))
+    story.at(30)
+    story.world.run.kill()
+    story.begin(script(call("edited", 1), ("sync", [2]), *members(6), before=first))
+    story.at(35)
+    assert story.world.run.master.adoptions.adopted == 5
+    assert story.finish() == 130 and len(story.repeated) == 1
+
+
+@pytest.mark.parametrize("back_at", [40, 500])
+def test_one_that_has_used_undeclared_files_is_not_passed_on(story, back_at, monkeypatch):
+    monkeypatch.setattr(Workers, "has_used_files", lambda *_: True)
+    monkeypatch.setattr(orphans, "tag_of", lambda size: USED)
+    story.begin(script(*members(3)))
+    story.at(30)
+    story.world.run.kill()
+    story.at(back_at)
+    story.world.start_run()
+    assert story.finish() == back_at + 100 and len(story.repeated) == 3
+
+
+def test_one_that_is_passed_on_ends_before_an_effect(story, monkeypatch):
+    effects = Counter()
+    monkeypatch.setattr(Workers, "goes_outside", lambda *_: True)
+    monkeypatch.setattr(Workers, "on_effect", lambda _, call: effects.update([call]))
+    story.begin(script(*members(3)))
+    story.at(30)
+    story.world.run.kill()
+    story.world.start_run()
+    assert story.finish() == 150 and list(effects.values()) == [1, 1, 1]
+
+
+@pytest.mark.parametrize("silently", [False, True], ids=["killed", "its machine is lost"])
+@pytest.mark.parametrize("back_at", [70, 500])
+def test_the_next_run_ends_those_that_have_been_outside(story, silently, back_at, monkeypatch):
+    monkeypatch.setattr(Workers, "goes_outside", lambda *_: True)
     story.begin(script(*members(3)))
     story.at(30)
     story.world.run.kill(silently)
@@ -152,7 +215,7 @@ def test_a_master_that_wakes_after_the_next_has_come_changes_nothing(story):
     for end in list(old.ends):
         end.send(Stop())
     old.resume()
-    assert story.finish() == 130 and set(story.starts.values()) == {2}
+    assert story.finish() == 100 and not story.repeated
 
 
 def test_an_offer_that_lapses_as_it_is_adopted_runs_again(story):

@@ -191,6 +191,7 @@ def scaled_down(eager_crews=False, bundled=False, crowded=False):
             (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
             (laggards, "NOISE_SECONDS", 0.01),
             (twins, "LEAST_SECONDS", 0.02),
+            (orphans, "WORTH_PASSING_ON_SECONDS", 0.01),
             (remakes, "DELAY_SECONDS", 0.05),
             (reruns, "LONG_SECONDS", 0.02),
             (ledger, "ENTRY_BYTES", 700),

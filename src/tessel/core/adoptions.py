@@ -1,13 +1,17 @@
-"""Taking over attempts that nodes have kept from before a break in our connection to them.
+"""Taking over attempts that nodes have kept: our own from before a break, or an earlier run's.
 
 A node offers them when it attaches (see `node/orphans.py`). An offer's tasks are *parked*, so that
 nothing else runs them. Once their inputs have the very checksums that the attempt read, they become
-a unit like any other. An earlier run's attempts are never offered.
+a unit like any other. An earlier run's must wait for the script to make the same calls, under the
+same numbers.
 
 No task waits for an offer for longer than that has run. See `journal/adoption.md`.
 """
 
+import heapq
+import itertools
 import math
+from bisect import bisect_left
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -24,6 +28,7 @@ from tessel.core.undeclared.forwarding import Forwarding
 from tessel.protocol.offers import Adopt, Decline, Lapsed, Offer, digest
 
 _LEAST_PATIENCE_SECONDS, _MOST_PATIENCE_SECONDS = 1.0, 30.0
+_QUIET_SECONDS = 1.0  # A call may yet come while the script has made one so lately.
 _REVIEW_SECONDS, _REVIEW_SECONDS_AN_OFFER = 0.02, 2e-5
 
 
@@ -38,13 +43,17 @@ class _Case:
     host: Host
     offer: Offer
     offered_at: float
-    tasks: list[int]
+    tasks: list[int]  # Those that the script has called so far.
     parked: set[int] = field(default_factory=set)
     due: float = math.inf  # Set once it keeps a task from running.
 
     @property
     def began(self) -> float:
         return self.offered_at - self.offer.seconds
+
+    @property
+    def is_whole(self) -> bool:
+        return len(self.tasks) == len(self.offer.tickets)
 
 
 class Adoptions:
@@ -65,7 +74,11 @@ class Adoptions:
         self._cases: dict[tuple[Host, int], _Case] = {}
         self._new: list[_Case] = []
         self._recalled: set[int] = set()  # Once each, or a flapping node could hold a task up.
-        self._review_at = 0.0
+        self._awaiting: list[tuple[int, int, _Case]] = []  # A heap, by the next call's ticket.
+        self._order = itertools.count()
+        self._count = 0  # The graph's.
+        self._called_at = self._review_at = 0.0
+        self._has_told = False
 
     def on_attached(self, host: Host, offers: list[Offer], now: float) -> None:
         for offer in offers:
@@ -86,11 +99,15 @@ class Adoptions:
     def advance(self, now: float) -> None:
         """Call before each dispatch, while there are nodes enough for one."""
         if not self._cases:
+            self._awaiting.clear()
             return
-        met = self._take_in_new(now)
+        if self._new or self._count != self._graph.count:
+            self._count, self._called_at = self._graph.count, now
+        met = self._meet_calls(now)
         self._park(list(met), now)
         if now >= self._review_at:
             self._review_at = now + _REVIEW_SECONDS + _REVIEW_SECONDS_AN_OFFER * len(self._cases)
+            self._decline_unwanted(now)
             met = dict.fromkeys(case for case in self._cases.values() if case.parked)
         for case in filter(self._is_open, met):
             self._decide(case, now)
@@ -98,22 +115,41 @@ class Adoptions:
     def _is_open(self, case: _Case) -> bool:
         return (case.host, case.offer.id) in self._cases
 
-    def _take_in_new(self, now: float) -> dict[_Case, None]:
-        """Return those whose calls are this run's, and decline the rest."""
-        new, self._new = sorted(filter(self._is_open, self._new), key=lambda case: case.began), []
-        if new:  # So that a task which is SENT is in a unit, or parked here.
+    def _meet_calls(self, now: float) -> dict[_Case, None]:
+        """Return the offers of which more calls are known. Decline those for other calls."""
+        graph, met, awaiting = self._graph, dict[_Case, None](), self._awaiting
+        due, self._new = self._new, []
+        while awaiting and awaiting[0][0] < graph.next_ticket:
+            due.append(heapq.heappop(awaiting)[-1])
+        due = sorted(filter(self._is_open, due), key=lambda case: case.began)
+        if due:  # So that a task which is SENT is in a unit, or parked here.
             self._lineage.unpark()
             self._dispatcher.disband_crew(now)
-        graph, met = self._graph, dict[_Case, None]()
-        for case in new:
-            offer = case.offer
-            if offer.epoch == self._epoch and offer.tickets[-1] < graph.next_ticket:
-                tasks = gather(graph.versions.producer, offer.tickets)
-                if gather(graph.tasks.fingerprint, tasks) == offer.fingerprints:
-                    case.tasks, met[case] = tasks, None
-                    continue
-            self._decline(case)
+        for case in due:
+            offer, count = case.offer, bisect_left(case.offer.tickets, graph.next_ticket)
+            tasks = gather(graph.versions.producer, offer.tickets[:count])
+            found = gather(graph.tasks.ticket, tasks), gather(graph.tasks.fingerprint, tasks)
+            is_odd = offer.epoch == self._epoch and count < len(offer.tickets)  # A scout's.
+            if is_odd or found != (offer.tickets[:count], offer.fingerprints[:count]):
+                self._decline(case)
+                continue
+            case.tasks = tasks
+            if tasks:
+                met[case] = None
+            if not case.is_whole:
+                heapq.heappush(awaiting, (offer.tickets[count], next(self._order), case))
         return met
+
+    def _decline_unwanted(self, now: float) -> None:
+        """The script has stopped short of their calls, and other tasks wait for cores."""
+        placement = self._dispatcher.placement
+        short = self._graph.ready_count + placement.load - placement.open_cores
+        if now < self._called_at + _QUIET_SECONDS or short <= 0:
+            return
+        for case in sorted(self._cases.values(), key=lambda case: -case.began):
+            if short > 0 and case.offer.cores and case.host.claim and not case.is_whole:
+                short -= case.offer.cores
+                self._decline(case)
 
     def _park(self, cases: list[_Case], now: float) -> None:
         state, holders = self._graph.tasks.state, dict[int, Unit]()
@@ -165,6 +201,8 @@ class Adoptions:
             or any(map(self._forwarding.has_terms, made))
         ):
             return _Verdict.DECLINE
+        if not case.is_whole:
+            return _Verdict.WAIT
         plan = self._dispatcher.describe(made)
         if not all(version < 0 or versions.extent[version] for version in plan.needed):
             return _Verdict.WAIT
@@ -184,9 +222,21 @@ class Adoptions:
         unit = self._dispatcher.adopt(case.tasks, case.host, now)
         unit.sent_at, unit.cut, unit.is_adopted = case.began, True, True
         fill(self._graph.tasks.floor, case.tasks, case.offer.floor)
+        if case.offer.epoch != self._epoch:
+            self._note_inheritance(unit, now)
         self._commits.repeats.on_adopted(case.tasks)
         self.adopted += len(case.tasks)
         self._outbox.send(case.host, Adopt(case.offer.id, unit.number))
+
+    def _note_inheritance(self, unit: Unit, now: float) -> None:
+        unit.sent_at = now  # So its files are dated after those that this run's script has written.
+        unit.is_adopted = False  # It is fenced, so it has no effect that could come twice.
+        if not self._has_told:
+            self._has_told = True
+            example = self._graph.describe(unit.tasks[0])
+            self._outbox.notify(
+                f"carrying on with tasks that the last run started, such as {example}"
+            )
 
     def _decline(self, case: _Case) -> None:
         self._close(case)

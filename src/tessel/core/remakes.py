@@ -9,7 +9,7 @@ Otherwise the wait goes on. See `journal/remakes.md`.
 
 import math
 from dataclasses import dataclass, field
-from itertools import compress, count
+from itertools import compress, count, filterfalse
 
 from tessel.core.attempts import Stage, Unit
 from tessel.core.columns import gather
@@ -99,8 +99,7 @@ class Remakes:
 
     def on_lost(self, host: Host, now: float) -> None:
         """Call before `Copies` hears of it."""
-        if last := [pack for pack in self._copies.packs_of(host) if len(pack.copies) <= 1]:
-            self._bereft.append((now + DELAY_SECONDS, last))
+        self._bereft.append((now + DELAY_SECONDS, self._copies.packs_of(host)))
         for remake in [each for each in self._remakes.values() if each.unit.host is host]:
             self._call_off(remake)
 
@@ -118,11 +117,13 @@ class Remakes:
     def _foresee(self, packs: list[Pack]) -> None:
         """A sum's logs, say, are not asked for until the last of their batch has been made."""
         graph, references = self._graph, self._graph.extents.references
-        gone = {e for pack in packs if not pack.copies for e in pack.extents if references[e] > 0}
+        damaged = (pack for pack in packs if all(pack.copies.values()))  # No copy is whole.
+        live = (extent for pack in damaged for extent in pack.extents if references[extent] > 0)
+        gone = set(filterfalse(self._copies.holders, live))
         gone -= graph.extents.cache.keys()
         extents = graph.versions.extent[: graph.next_ticket] if gone else ()
         for version in compress(count(), map(gone.__contains__, extents)):
-            # If all its readers are done, it is most likely kept only for a resume, or as an anchor.
+            # If all its readers are done, it is likely kept only for a resume, or as an anchor.
             if min(gather(graph.tasks.state, [*graph.readers(version)]), default=READY) <= READY:
                 self._foreseen[version] = graph.versions.extent[version]
 

@@ -36,6 +36,13 @@ class Attempt:
         places = self.places[outcome.count : outcome.count + outcome.continuing]
         return replace(self, places=places, earlier=outcome.stored)
 
+    @property
+    def is_self_contained(self) -> bool:
+        """Whether it has only inputs that an offer sums up, and none lies in the user's folder."""
+        body = msgspec.msgpack.decode(self.run.body, type=Body)
+        has_more = body.starts or body.given or body.remade or body.ahead
+        return not (has_more or any(want.loan for want in self.run.inputs))
+
     def offer(self, number: int, seconds: float, cores: int) -> Offer:
         body, own = msgspec.msgpack.decode(self.run.body, type=Body), set(self.places)
         calls, fingerprints = [body.calls[at] for at in self.places], array("Q")

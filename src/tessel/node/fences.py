@@ -7,10 +7,12 @@ that the task has been outside, or the task learns of the fence before it goes t
 
 import contextlib
 import os
+import sys
 from collections.abc import Iterator
 
 _TABLE_NAME = "/memfd:tessel-view-"
-_IS_EXPOSED, _IS_FENCED = 60, 61  # Offsets.
+_STATE, _IS_EXPOSED, _IS_FENCED = 0, 60, 61  # Offsets.
+_NOTED = 2  # In the state.
 
 
 def put_up(pid: int) -> bool:
@@ -21,6 +23,13 @@ def put_up(pid: int) -> bool:
             return True
         os.pwrite(table, b"\0", _IS_FENCED)
     return False
+
+
+def has_used_files(pid: int) -> bool:
+    """Whether the running task has used an undeclared path, or may have."""
+    with contextlib.suppress(OSError), _table(pid) as table:
+        return bool(int.from_bytes(os.pread(table, 4, _STATE), sys.byteorder) & _NOTED)
+    return True
 
 
 def take_down(pid: int) -> None:

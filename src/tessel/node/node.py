@@ -83,8 +83,11 @@ class Node:
                 session.end()
                 self._discard(session.data.id, line.close)
             elif isinstance(message, wire.Stop):
-                self.on_stopped({session.data.id: session.attach.epoch})
+                orphans, epoch = self._orphans[session.data.id], session.attach.epoch
+                if not message.is_resumable:
+                    orphans.stop(epoch)
                 self.on_close(line)
+                orphans.pass_on(epoch)
                 line.close()
             else:
                 session.on_message(message)
@@ -199,7 +202,7 @@ class Node:
         attached, orphans = wire.Attached(packs, data.epoch, data.position), self._orphans[data.id]
         if attach.setup is not None and attach.epoch >= data.epoch:
             self._disconnect(data)
-            orphans.stop(attach.epoch - 1)  # They would run beside the new script's lines.
+            orphans.on_attach(attach.epoch, attach.setup)
             attached.offers = orphans.offers()
         line.send(attached)
         if attach.setup is None:

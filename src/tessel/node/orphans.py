@@ -1,4 +1,4 @@
-"""One job's attempts that have lost their master, until it is back. A later run ends them.
+"""One job's attempts that have lost their master, until it or a later run's is back.
 
 Nothing new starts without a master. What was running goes on, and its outcome is held back, outside
 the store. So an orphan has had no effect until its master adopts it, and then its outcome takes the
@@ -7,6 +7,10 @@ way of any other: into the open pack, to a partner, and into the ledger.
 An orphan that fails is given up, since the user may be putting its cause right. So is one that
 outlasts the grace, one whose files are on a disk that runs low, and one whose cores another unit
 waits for, once it has been kept for as long as it had run.
+
+A later run repeats the lines that, line by line, come before these tasks. So an orphan is *passed
+on* to it only if it can neither see that nor be seen: it has used no undeclared file, has done
+nothing outside, and is fenced. See `journal/adoption.md`.
 """
 
 import itertools
@@ -24,7 +28,8 @@ from tessel.node.writer import Later
 from tessel.protocol.framing import Message
 from tessel.protocol.nodes import Cause, Extent, Returned, Shown, Stderr
 from tessel.protocol.offers import ORPHANS_PIPE, Adopt, Lapsed, Offer
-from tessel.protocol.work import LARGE_BYTES, Corrupt, Finished, Full, Outcome, Part
+from tessel.protocol.tags import tag_of
+from tessel.protocol.work import LARGE_BYTES, Corrupt, Finished, Full, Outcome, Part, Setup
 from tessel.store.parts import checksum, remove_files
 from tessel.store.shelf import Shelf
 
@@ -32,6 +37,7 @@ GRACE_SECONDS = 1800.0
 _MOST_PROTECTED_SECONDS = 300.0
 _MAX_MEMORY_BYTES = 256 * 2**20  # Of outcomes.
 _MAX_TEXT_BYTES = 2**20
+WORTH_PASSING_ON_SECONDS = 2.0  #: It may yet be given up, at the cost of the time that it has left.
 
 News = Finished | Corrupt | Full | Returned
 
@@ -40,6 +46,8 @@ class Pool(Protocol):
     """The workers of a session that has ended."""
 
     def kill(self, unit: int) -> None: ...
+    def fence(self, unit: int) -> bool: ...
+    def has_used_files(self, unit: int) -> bool: ...
     def skip_unshown(self) -> None: ...
     def end_idle(self) -> None: ...
     def close(self) -> None: ...
@@ -62,10 +70,21 @@ class _Orphan:
     running: tuple[Pool, int, Booking] | None = None  # With the unit's number in that pool.
     held: list[Finished] = field(default_factory=list)
     unit: int = 0  # Its adopter's number for it.
+    was_private: bool = False  # It has ended as an orphan, and had done nothing outside.
+    is_passed_on: bool = False
 
 
 def went_well(news: News) -> bool:
     return isinstance(news, Finished) and not (news.outcome.failed or news.outcome.raised)
+
+
+def suits_any_run(news: News) -> bool:
+    """Whether an outcome rests on nothing but the calls and their inputs."""
+    if not (isinstance(news, Finished) and went_well(news)):
+        return False
+    outcome, tickets = news.outcome, set(news.outcome.reports)
+    has_files = any(tag_of(size) for version, _, _, size, _ in outcome.stored if version in tickets)
+    return not (has_files or outcome.timed or outcome.rooted or outcome.is_doubtful)
 
 
 class Orphans:
@@ -79,6 +98,8 @@ class Orphans:
         self._adopted: dict[int, _Orphan] = {}
         self._heir: Heir | None = None
         self._memory_bytes = 0
+        self._passed = 0  # The runs up to this epoch are over.
+        self._place: tuple[bytes, bytes, int | None] | None = None  # Of the latest run's script.
         self._text = bytearray()  # The end of the stream, which no master is known to have shown.
         self._stream, self._end, self._unshown = int.from_bytes(os.urandom(8)), 0, 0
 
@@ -168,6 +189,34 @@ class Orphans:
         for orphan in [one for one in self._all.values() if one.attempt.epoch <= self.stopped]:
             self._give_up(orphan)
 
+    def on_attach(self, epoch: int, setup: Setup) -> None:
+        """A run's master has come, and will be sent the offers."""
+        place, self._place = self._place, (setup.python, setup.directory, setup.group)
+        if place != self._place:
+            self.stop(epoch - 1)
+        self.pass_on(epoch - 1)
+
+    def pass_on(self, epoch: int) -> None:
+        """The runs up to this one are over. Keep what a later one may adopt."""
+        is_news, self._passed = epoch > self._passed, max(epoch, self._passed)
+        for orphan in [one for one in self._all.values() if one.attempt.epoch <= epoch]:
+            orphan.is_passed_on = orphan.is_passed_on or self._may_pass_on(orphan)
+            if not orphan.is_passed_on:
+                self._give_up(orphan)
+        if is_news and not self._all:
+            self._text.clear()
+
+    def _may_pass_on(self, orphan: _Orphan) -> bool:
+        is_long = self._cores.now - orphan.began >= WORTH_PASSING_ON_SECONDS
+        if not (is_long and all(map(suits_any_run, orphan.held))):
+            return False
+        if not orphan.attempt.is_self_contained:
+            return False
+        if orphan.running is None:
+            return orphan.was_private
+        pool, unit, _ = orphan.running
+        return pool.fence(unit) and not pool.has_used_files(unit)
+
     def give_up_all(self) -> None:
         for orphan in list(self._all.values()):
             self._give_up(orphan)
@@ -176,10 +225,12 @@ class Orphans:
         orphan = self._pools[pool][unit]
         if not (isinstance(news, Finished) and news.outcome.continuing):
             self._vacate(orphan)
-        if orphan.unit:
+            orphan.was_private = isinstance(news, Finished) and news.was_private
+        is_void = orphan.is_passed_on and not suits_any_run(news)
+        if orphan.unit and not is_void:
             self._deliver(orphan, news)
             return
-        if isinstance(news, Finished) and went_well(news):
+        if isinstance(news, Finished) and went_well(news) and not is_void:
             self._hold(orphan, news)
             if self._heir and not orphan.running and orphan.id in self._all:
                 self._heir.send(Lapsed(orphan.id, is_kept=True))
@@ -253,6 +304,7 @@ class Orphans:
         heir, unit, attempt = self._heir, orphan.unit, orphan.attempt
         assert heir is not None
         if isinstance(news, Finished):
+            news.outcome.is_kept &= not orphan.is_passed_on  # Its worker is not this run's.
             if news.outcome.continuing:
                 orphan.attempt = attempt.after(news.outcome)
             else:
