@@ -45,7 +45,7 @@ from tessel.script.start import handlers
 from tessel.script.submit import Submitter
 from tessel.usercode.sites import Sites
 from tessel.values import hooks, raised
-from tessel.values.codec import decode_constants
+from tessel.values.codec import decode_constants, decode_like_arrays
 from tessel.values.garbage import Uncollected
 
 _NUMBERS = frozenset({int, float, bool, np.float64})
@@ -299,22 +299,26 @@ class Waiter:
         if versions := list(map(get_version, batch)):
             values = self._fetch(versions, failed)
             with self._lock:
-                if len(batch) < _MANY or not self._settle_constants(batch, versions, values):
+                if len(batch) < _MANY or not self._settle_in_bulk(batch, versions, values):
                     self._settle(batch, versions, values, failed)
 
-    def _settle_constants(
+    def _settle_in_bulk(
         self, futures: list[Future], versions: list[int], values: list[Value]
     ) -> bool:
-        """Do what `_settle` would, in bulk, if each future is new and each value a constant."""
+        """Do what `_settle` would, in bulk, if each future is new, and no value can be shared."""
         if (
             list(map(get_version, futures)) != versions
             or len(set(versions)) < len(versions)
             or not all(map(operator.is_, map(get_value, futures), repeat(PENDING)))
-            or (atoms := decode_constants(values, versions)) is None
         ):
             return False
+        decoded = decode_constants(values, versions)
+        if decoded is None and self.aliases.read.isdisjoint(versions):
+            decoded = decode_like_arrays(values)
+        if decoded is None:
+            return False
         steps = zip(
-            map(set_value, futures, atoms),
+            map(set_value, futures, decoded),
             map(set_version, futures, repeat(0)),
             map(self._link.drop, versions),
             strict=True,

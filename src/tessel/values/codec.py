@@ -290,6 +290,17 @@ def decode_constants(groups: list[Any], versions: Sequence[int] = ()) -> list[An
     return Decoder([], []).each(originals.each_restored(members, versions))
 
 
+def decode_like_arrays(groups: list[Any]) -> list[Any] | None:
+    """The same if each is one plain array, and all have one shape and type."""
+    if set(map(type, groups)) != {bytes} or groups[0][0] != ARRAY_FORM[0]:
+        return None
+    (dtype, shape), size = array_head(groups[0]), len(groups[0])
+    head = groups[0][: size - dtype.itemsize * math.prod(shape)]
+    if not all(len(data) == size and data.startswith(head) for data in groups):
+        return None
+    return [np.ndarray(shape, dtype, data, len(head)).copy() for data in groups]
+
+
 def _is_constant(node: nodes.Node) -> bool:
     if type(node) is not tuple:
         return type(node) in ATOMS
