@@ -489,6 +489,61 @@ static PyObject *select_alike(Walks *self, PyObject *args) {
     return checked(found);
 }
 
+static PyObject *highest_reader(Walks *self, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2 || (PyObject *)Py_TYPE(args[1]) != column_type ||
+        ((Column *)args[1])->code != 'q') {
+        return PyErr_Format(PyExc_TypeError, "expected a task, and a column of type q");
+    }
+    int32_t task = number_of(args[0]);
+    int64_t highest = 0;
+    EACH_VERSION(version, task) {
+        EACH_READ(edge, version) {
+            int64_t level = *(int64_t *)cell((Column *)args[1], INT(reader, edge), 8);
+            highest = Py_MAX(highest, level);
+        }
+    }
+    return checked(PyLong_FromLongLong(highest));
+}
+
+/* Return a version's bytes if its extent is in the cache. If not, there may be no error. */
+static PyObject *from_cache(Walks *self, int32_t version, PyObject *cache) {
+    PyObject *extent = PyLong_FromLong(INT(extent, version));
+    PyObject *data = extent ? PyDict_GetItemWithError(cache, extent) : NULL;
+    Py_XDECREF(extent);
+    int64_t start = INT(start, version), size = LONG(size, version);
+    if (data == NULL) {
+        return NULL;
+    }
+    if (!PyBytes_Check(data) || start < 0 || size < 0 || start + size > PyBytes_GET_SIZE(data)) {
+        return PyErr_Format(PyExc_IndexError, "version %d is not inside its extent", version);
+    }
+    return PyBytes_FromStringAndSize(PyBytes_AS_STRING(data) + start, size);
+}
+
+static PyObject *put_inline(Walks *self, PyObject *args) {
+    PyObject *versions, *cache, *found, *extents, *rest;
+    long long largest, room;
+    if (!PyArg_ParseTuple(args, "O!O!LLO!O!", &PyList_Type, &versions, &PyDict_Type, &cache,
+                          &largest, &room, &PyDict_Type, &found, &PySet_Type, &extents) ||
+        !(rest = PyList_New(0))) {
+        return NULL;
+    }
+    EACH_ITEM(at, versions) {
+        int32_t version = ITEM(versions, at);
+        int is_small = version >= 0 && room > 0 && LONG(size, version) <= largest;
+        PyObject *value = is_small ? from_cache(self, version, cache) : NULL;
+        if (value == NULL) {
+            add(rest, version);
+            continue;
+        }
+        room -= PyBytes_GET_SIZE(value);
+        PyDict_SetItem(found, PyList_GET_ITEM(versions, at), value);
+        Py_DECREF(value);
+        add(extents, INT(extent, version));
+    }
+    return checked(rest);
+}
+
 static PyObject *cached_values(Walks *self, PyObject *args) {
     PyObject *wanted, *cache, *values;
     Py_ssize_t at, stop;
@@ -503,22 +558,12 @@ static PyObject *cached_values(Walks *self, PyObject *args) {
         if (version <= 0 || version >= before || STATE(INT(producer, version)) != DONE) {
             break;
         }
-        PyObject *extent = PyLong_FromLong(INT(extent, version));
-        PyObject *data = extent ? PyDict_GetItemWithError(cache, extent) : NULL;
-        Py_XDECREF(extent);
-        int64_t start = INT(start, version), size = LONG(size, version);
-        if (data == NULL) {
+        PyObject *value = from_cache(self, version, cache);
+        if (value == NULL) {
             break;
         }
-        if (!PyBytes_Check(data) || start < 0 || size < 0 || start + size > PyBytes_GET_SIZE(data)) {
-            PyErr_Format(PyExc_IndexError, "version %d is not inside its extent", version);
-            break;
-        }
-        PyObject *value = PyBytes_FromStringAndSize(PyBytes_AS_STRING(data) + start, size);
-        if (value != NULL) {
-            PyList_Append(values, value);
-            Py_DECREF(value);
-        }
+        PyList_Append(values, value);
+        Py_DECREF(value);
     }
     return checked(values);
 }
@@ -662,7 +707,7 @@ static void walks_dealloc(Walks *self) {
     Py_TYPE(self)->tp_free(self);
 }
 
-#define METHOD(name, how) {#name, (PyCFunction)name, how}
+#define METHOD(name, how) {#name, (PyCFunction)(void *)name, how}
 static PyMethodDef methods[] = {
     METHOD(write_calls, METH_VARARGS),
     METHOD(own_versions, METH_VARARGS),
@@ -679,6 +724,8 @@ static PyMethodDef methods[] = {
     METHOD(last_strangers, METH_VARARGS),
     METHOD(read_across, METH_VARARGS),
     METHOD(select_alike, METH_VARARGS),
+    METHOD(highest_reader, METH_FASTCALL),
+    METHOD(put_inline, METH_VARARGS),
     METHOD(cached_values, METH_VARARGS),
     METHOD(follow, METH_VARARGS),
     {NULL},

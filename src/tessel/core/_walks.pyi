@@ -82,6 +82,21 @@ class Walks:
     def select_alike(self, tasks: list[int], test: Callable[[int], bool], /) -> list[int]:
         """Return those that pass a test which depends only on their line and their function."""
 
+    def highest_reader(self, task: int, levels: Column, /) -> int:
+        """Return the highest level among the readers of its outputs, or 0."""
+
+    def put_inline(
+        self,
+        versions: list[int],
+        cache: dict[int, bytes],
+        largest: int,
+        room: int,
+        inline: dict[int, bytes],
+        extents: set[int],
+        /,
+    ) -> list[int]:
+        """Add the small cached ones, and their extents, while there is room. Return the rest."""
+
     def cached_values(
         self, wanted: list[int], start: int, stop: int, before: int, cache: dict[int, bytes], /
     ) -> list[bytes]:

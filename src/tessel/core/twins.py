@@ -34,7 +34,7 @@ LEAST_SECONDS = 1.0  #: No unit is overdue sooner.
 _OVERDUE = 1.5  # In times of the longest that such a unit usually takes.
 _MOST_DOUBLINGS = 6
 _CROWD = 4  # One in so many of a node's slots.
-_LOOK_SECONDS_A_UNIT = 2e-5
+_LOOK_SECONDS_A_UNIT = 1e-4
 _ASKS_A_LENGTH = 4
 
 
