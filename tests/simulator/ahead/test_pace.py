@@ -1,13 +1,19 @@
 """What run-ahead gains, and how little it may take from the script's own calls."""
 
+from dataclasses import replace
+
 import pytest
 
+from tessel.master.observer import Observer
+from tessel.master.observer.meter import Meter
 from tessel.protocol import ahead, script
+from tessel.protocol.nodes import Ran
 from tessel.protocol.work import REPLACING, Define, Kind
 from tests.simulator.ahead import programs
 from tests.simulator.ahead.scouts import Habits
-from tests.simulator.ahead.world import AheadWorld
-from tests.simulator.masters import KINDS
+from tests.simulator.ahead.world import AheadWorld, Behaviour
+from tests.simulator.masters import KINDS, Run
+from tests.simulator.neighbour import Neighbour
 
 REPLACING_TEXT = REPLACING.decode()
 NODES, CORES = 4, 4
@@ -185,6 +191,77 @@ def test_a_wrong_attempt_is_cancelled_with_its_readers(tmp_path):
     assert scout.heard == [ahead.Stalled(7, 1, SLOTS)]
     assert world.run.master.dispatcher.placement.load == 1
     assert world.counted[0]["abandoned: it reads from one that was"] == 1
+
+
+def test_attempts_keep_to_the_share_that_is_left_to_the_job(tmp_path):
+    world = begin(tmp_path, waiting_script(seconds=100.0))
+    pass_time(world, 1)
+    scout, placement = Puppet(world), world.run.master.dispatcher.placement
+    for number in range(8 * SLOTS):
+        scout.call(100 + number, programs.call(0, number, seconds=2.0))
+    pass_time(world, 1)
+    assert placement.load == SLOTS
+    other, own = Neighbour(world), programs.Script()
+    other.run.kill()
+    own.sync(*(own.call(0, number, seconds=1.0)[0] for number in range(20 * SLOTS)))
+    other.checker.inspect, other.run = lambda master: None, Run(other, own.program())
+    for run, cores in (world.run, 1), (other.run, CORES - 1):
+        run.do(lambda run=run, cores=cores: run.take_grant(dict.fromkeys(world.nodes, cores)))
+    pass_time(world, 5)
+    before = len(world.checker.executions)
+    pass_time(world, 10)
+    due = 10 * NODES / 2  # It also gets the cores that the other job leaves for a moment.
+    assert due <= len(world.checker.executions) - before <= 1.5 * due
+
+
+@pytest.mark.parametrize("seconds", [3.0, 10**6], ids=["ended", "cut off"])
+def test_wrong_attempts_count_as_lost_time(tmp_path, seconds):
+    world, snapshots = begin(tmp_path, waiting_script(((0, "last"), {}))), []
+    master = world.run.master
+    observer, meter = Observer(master, snapshots.append), Meter(master)
+    advance, on_node = master.advance, master.on_node
+
+    def watched_advance():
+        observer.on_step(step := advance())
+        for unit in step.done:
+            if unit.tasks[0] < ahead.FAR:
+                meter.on_done(unit)
+        return step
+
+    def watched_news(host, message):
+        if isinstance(message, Ran):
+            meter.on_ran(message)
+        on_node(host, message)
+
+    master.advance, master.on_node = watched_advance, watched_news
+    world.run.every(0.1, lambda: (observer.tick(), meter.tick()))
+    pass_time(world, 1)
+    scout = Puppet(world)
+    for number in range(SLOTS - 1):
+        scout.call(100 + number, programs.call(0, number, seconds=seconds))
+    finish(world)
+    pass_time(world, 1)
+    wasted, insight = (SLOTS - 1) * min(seconds, 4), snapshots[-1].insight
+    (share,) = [limit.overall for limit in insight.limits if limit.cause == "guesses"]
+    assert share * insight.seconds * SLOTS == pytest.approx(wasted, rel=0.1)
+    assert insight.ideal_seconds * SLOTS == pytest.approx(5.1, rel=0.1)
+    (cost,) = meter.costs().values()
+    assert cost.calls == 2
+    assert cost.core_seconds - cost.useful_seconds == pytest.approx(wasted, rel=0.15)
+
+
+def test_a_call_gives_up_an_attempt_that_a_wrong_file_has_made_endless(tmp_path, monkeypatch):
+    def call_at(self, ticket):
+        call = usual(self, ticket)
+        return replace(call, seconds=10**6) if ticket >= ahead.FAR else call
+
+    usual = Behaviour.__getitem__
+    monkeypatch.setattr(Behaviour, "__getitem__", call_at)
+    world = begin(tmp_path, waiting_script(((1, "last"), {})))
+    pass_time(world, 1)
+    Puppet(world).call(2, programs.call(1, "last"))
+    assert finish(world)["declined: it is long overdue"] == 1
+    assert world.clock.now < 5 + 30 + 1
 
 
 def test_attempts_leave_the_disks_to_the_script(tmp_path):
