@@ -6,6 +6,8 @@ The user's modules are never imported on workers, so these travel as part of the
 import copy
 import sys
 import types
+from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from tessel.ambient.installed import places, settings
@@ -186,9 +188,22 @@ def undo() -> None:
         if type(owner) is str:
             TABLES.swap(owner, name, old)
         elif old is ABSENT:
-            delattr(owner, name)
+            with suppress(AttributeError):
+                delattr(owner, name)
         else:
             setattr(owner, name, old)
+
+
+def undoer() -> Callable[[], None]:
+    """Return what undoes those in force once more, after code that may have put their values back."""
+    own, given = dict(displaced), [*settings.given]
+
+    def undo_again() -> None:
+        displaced.update(own)
+        settings.given.extend(given)
+        undo()
+
+    return undo_again
 
 
 def apply(patches: list[Patch]) -> None:

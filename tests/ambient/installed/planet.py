@@ -236,3 +236,20 @@ class Station:
 
     def __getstate__(self):
         return dict(vars(self))
+
+
+visibility = 10
+
+
+@contextlib.contextmanager
+def fog(metres):
+    global visibility
+    before, visibility = visibility, metres
+    try:
+        yield
+    finally:
+        visibility = before
+
+
+def sight():
+    return visibility

@@ -63,6 +63,8 @@ class Replayer:
         self._taken: list[Step] = []
         self._managers: list[Any] = []  # Of the open blocks. None if one could not be entered.
         self._entered: list[Any] = []
+        # A block puts back what it found, which may be a patch that a later call does not have.
+        self._undoers: list[Callable[[], None]] = []
         self._failures: dict[int, str] = {}  # By position.
         self._seedings: dict[bytes, _Seeding] = {}
         self._drawn: _Seeding | None = None
@@ -108,12 +110,14 @@ class Replayer:
         if step.kind == ENTER:
             self._managers.append(None)
             self._entered.append(None)
+            self._undoers.append(patches.undo)
         way, found = codec.decode(step.data)[0]
         patches.apply(found)
         if step.kind == CALL and step.may_seed:
             return self._seed(step, way)
         result = ways.follow(way, self._entered)
         if step.kind == ENTER:
+            self._undoers[-1] = patches.undoer()
             self._entered[-1], self._managers[-1] = type(result).__enter__(result), result
 
     def _leave(self) -> None:
@@ -121,6 +125,7 @@ class Replayer:
         if (manager := self._managers.pop()) is not None:
             with contextlib.suppress(Exception), outside.forbidden():
                 type(manager).__exit__(manager, None, None, None)
+        self._undoers.pop()()
 
     def _seed(self, step: Step, way: ways.Way) -> None:
         function, (args, kwargs) = ways.follow(way[:-1], self._entered), way[-1][1]
