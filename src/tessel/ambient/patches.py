@@ -195,7 +195,7 @@ def undo() -> None:
 
 
 def undoer() -> Callable[[], None]:
-    """Return what undoes those in force once more, after code that may have put their values back."""
+    """Return what undoes those in force once more, after code that may have restored them."""
     own, given = dict(displaced), [*settings.given]
 
     def undo_again() -> None:
