@@ -67,6 +67,13 @@ class Guard:
             if self._forker:
                 self._forker.close()
 
+    def end_cell(self) -> None:
+        """Scouts go no further than their notebook cell, and the next is another's business."""
+        if self._is_in_scout():
+            end_scout("its cell is over")
+        if self.is_following:
+            self._tell("stop_following")
+
     def on_call(self, call: "Call", frame: FrameType) -> int:
         if self._installed_changes != (count := observer.installed_changes()):
             # Nothing checks what a task reads of installed software.

@@ -18,6 +18,7 @@ from tessel.paths.placing import Layer, build
 from tessel.paths.undeclared.checks import Checker, Stale
 from tessel.paths.undeclared.looks import Looks
 from tessel.script.ahead.ending import end_scout
+from tessel.script.start.hosted import ipython
 from tessel.system.conditions import Condition
 from tessel.trees import tree
 from tessel.undo import is_placeholder
@@ -74,6 +75,8 @@ class Runtime:
             if self._limits[kind] == soft:
                 limits._inherited[kind] = resource.getrlimit(kind)[0]
         session.unwind = session.finish = end  # type: ignore[method-assign,assignment]
+        if kernel := getattr(ipython(), "kernel", None):  # Its sockets' threads have gone too.
+            kernel.session.send = lambda *_, **__: None
         files._shower._is_closed, files._shower._thread = True, here
         staging = files._publisher.staging
         staging.ask = lambda paths, is_due=False: None  # type: ignore[method-assign,misc]
