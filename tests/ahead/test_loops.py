@@ -67,6 +67,24 @@ LOOPS = {
         for member in range(MEMBERS):
             print(member, model(member))
         """,
+    "renames one output": """
+        for member in range(MEMBERS):
+            advance(member, np.zeros(2), "out")
+            os.rename("out", f"out{member}")
+        """,
+    "prints, and renames one output": """
+        for member in range(MEMBERS):
+            advance(member, state := np.zeros(2), "out")
+            print(state)
+            os.rename("out", f"out{member}")
+        """,
+    "renames between legs": """
+        for member in range(MEMBERS):
+            state = np.zeros(2)
+            for leg in range(3):
+                advance(member, state, "out", counts=leg == 2)
+                os.rename("out", f"out{member}.{leg}")
+        """,
     "draws before its call": """
         rng = np.random.default_rng(0)
         for member in range(MEMBERS):

@@ -540,6 +540,8 @@ class Describer:
         elif entries[top].mode & GONE:
             is_orphan = top != path and name.parents[0] not in self._below
             mode |= READ | (NO_FOLDER if is_orphan else 0)
+            if mode & WRITE and top == path:
+                entries[top].refilled = self._link.next_ticket
         elif mode & WRITE:
             mode = _after(entries[top], mode) | entries[top].mode & _MERGING
             is_placed = not self._placed.isdisjoint((path, *name.parents))

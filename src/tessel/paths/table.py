@@ -29,6 +29,7 @@ class Entry:
         "mode",
         "patience",
         "permissions",
+        "refilled",
         "ticket",
         "times",
         "version",
@@ -41,6 +42,7 @@ class Entry:
         self.first = ticket  #: Of the first write since the path was on disk.
         #: The same, for the entries inside it that it has replaced.
         self.absorbed: Mapping[str, int] = _NONE
+        self.refilled = 0  #: The last call that wrote the path after it had been removed.
         self.links: tuple[str, ...] = ()  #: Those of the folder on disk that it descends from.
         self.times: DiskTimes | None = None  #: The same.
         #: See `tessel.paths.showing`. It waits for `patience` seconds before it notices it.

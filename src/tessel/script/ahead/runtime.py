@@ -13,7 +13,7 @@ from tessel.paths.describe import Describer
 from tessel.paths.disk import Disk
 from tessel.paths.hooks import unwatched
 from tessel.paths.names import Name
-from tessel.paths.operands import OCCUPIED
+from tessel.paths.operands import BY_SCRIPT, GONE, OCCUPIED
 from tessel.paths.placing import Layer, build
 from tessel.paths.undeclared.checks import Checker, Stale
 from tessel.paths.undeclared.looks import Looks
@@ -74,6 +74,8 @@ class Runtime:
             if self._limits[kind] == soft:
                 limits._inherited[kind] = resource.getrlimit(kind)[0]
         session.unwind = session.finish = end  # type: ignore[method-assign,assignment]
+        if session._waiter:
+            session._waiter.paths.assumes_success = True
         files._shower._is_closed, files._shower._thread = True, here
         staging = files._publisher.staging
         staging.ask = lambda paths, is_due=False: None  # type: ignore[method-assign,misc]
@@ -92,6 +94,10 @@ class Runtime:
         retirer._thread = here
         parts = retirer._past, retirer._written, retirer._keepers, retirer._gifts.order
         retirer._new_checker = lambda: _Unchecked(*parts)  # type: ignore[method-assign]
+
+    def leave_needless_wait(self) -> None:
+        if self._session._waiter:
+            self._session._waiter.paths.leave_wait()
 
     def give_way(self, niceness: int) -> None:
         """Lower this scout's priority. Its tasks are not to inherit that."""
@@ -118,7 +124,12 @@ class Runtime:
         """Undo the declared writes of this call and later ones, and return their paths."""
         files = self._files
         with files.lock, unwatched:
-            paths = [path for path, each in files._table.entries.items() if each.ticket >= ticket]
+            paths = []
+            for path, entry in files._table.entries.items():
+                if entry.refilled >= ticket:  # The turn before had removed it, so this one will.
+                    entry.mode = tree.READ | tree.WRITE | BY_SCRIPT | GONE
+                elif entry.ticket >= ticket:
+                    paths.append(path)
             for path in reversed(paths):
                 files._table.remove(path)
                 files._publisher._shown.pop(path, None)

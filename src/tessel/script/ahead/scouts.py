@@ -129,6 +129,8 @@ class Spine(_Scout):
     def on_wait(self, wait: Wait) -> Role | None:
         limit_computing()
         link, is_new, self._is_new = self._link, self._is_new, False
+        if is_new:
+            self._forker.runtime.leave_needless_wait()
         if self._leaving:  # A clean-up waits, or a bare `except` has caught it.
             self._leave(*self._leaving)
         self._follow(wait.frame)

@@ -48,11 +48,18 @@ _PUT = f"{operations.__name__}:put"
 _TEXT_OPTIONS = "encoding", "errors", "newline"
 
 
+class _Assumed(BaseException):
+    """Ends the wait for an operation, as if that had succeeded."""
+
+
 class PathLifter:
     def __init__(self, waiter: "Waiter", files: Files, failures: Failures) -> None:
         self._failures = failures
         self.is_from_task, self.last_write = failures.is_from_task, files.last_write
         self.drafts: weakref.WeakSet[Draft] = weakref.WeakSet()  #: Open, and not on disk.
+        #: Only a scout does, whose wrong guess costs nothing. See journal/renames-that-do-not-wait.md.
+        self.assumes_success = False
+        self._awaits_success = False
         self._waiter, self._files, self._whereabouts = waiter, files, files.whereabouts
         self._task = Task(operations.on_paths, Options())
         self._planner, self._is_listening = Planner(files.whereabouts), False
@@ -87,6 +94,11 @@ class PathLifter:
             return WAIT
         name = "tempfile:TemporaryDirectory._rmtree"
         return self._run(Plan([Use(place, UPDATE, GONE)]), name, (path,), options, users_frame())
+
+    def leave_wait(self) -> None:
+        """In a scout that was forked in a wait. If that was only for an error, do not return."""
+        if self._awaits_success:
+            raise _Assumed
 
     def _lift(self, row: Row, args: Any, kwargs: Any, frame: FrameType) -> Any:
         if not self._files.has_pending or not self._files.active:
@@ -146,8 +158,17 @@ class PathLifter:
     def _run(self, plan: Plan, name: str, args: Any, kwargs: Any, frame: FrameType | None) -> Any:
         if (done := self._submit(plan, name, args, kwargs, frame)) is WAIT:
             return WAIT
-        result = value_of(done)  # Line by line, nothing after an operation that fails is done.
-        return result if plan.result is FROM_TASK else plan.result
+        if plan.result is FROM_TASK:
+            return value_of(done)
+        if not self.assumes_success:  # Line by line, nothing after an operation that fails is done.
+            try:
+                self._awaits_success = True
+                value_of(done)
+            except _Assumed:
+                pass
+            finally:
+                self._awaits_success = False
+        return plan.result
 
     def _submit(
         self, plan: Plan, name: str, args: Any, kwargs: Any, frame: FrameType | None
