@@ -57,7 +57,7 @@ class PathLifter:
         self._failures = failures
         self.is_from_task, self.last_write = failures.is_from_task, files.last_write
         self.drafts: weakref.WeakSet[Draft] = weakref.WeakSet()  #: Open, and not on disk.
-        #: Only a scout does, whose wrong guess costs nothing. See journal/renames-that-do-not-wait.md.
+        #: Only a scout may guess so. See journal/renames-that-do-not-wait.md.
         self.assumes_success = False
         self._awaits_success = False
         self._waiter, self._files, self._whereabouts = waiter, files, files.whereabouts
