@@ -103,7 +103,8 @@ class Staging:
         if content.items and (folder := self._asked.get(version)) and version not in self.written:
             path = f"{folder}/{version}"
             try:
-                content.extract(path)
+                with observer.paused():  # Nothing in a staging folder is logged.
+                    content.extract(path)
             except OSError:  # Publishing will meet the error itself if that lasts.
                 tree.remove(path)
                 return
@@ -139,6 +140,17 @@ class Staging:
                 unanswered.append(version)
         if unanswered:
             self._link.tell_in_turn(Stage({}, [], unanswered))
+
+    def plain_folder_for(self, path: str) -> str:
+        """Return one whose files are just like any made beside `path` now, with no list. Or ""."""
+        folder, stage = path.rpartition("/")[0] or "/", self._folder_for(path)
+        with suppress(OSError):
+            # Some file systems give a file its folder's group, whatever the folder's mode.
+            is_alike = stage and lstat(stage).st_gid == lstat(folder).st_gid
+            if is_alike and self._by_kind.get(kind := _kind_of(folder)) == stage:
+                has_list = kind[2] or inheritance.has_own_list(folder)
+                return "" if has_list else stage
+        return ""
 
     def _folder_for(self, path: str) -> str:
         """Return "" if there can be none."""

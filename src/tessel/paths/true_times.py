@@ -21,7 +21,7 @@ _put.argtypes, _get.argtypes, _get.restype = (*_FILE, ctypes.c_long), _FILE, cty
 def give(status: os.stat_result, when: int, *, is_change: bool) -> None:
     """Have a file show one of its times as `when`, until the disk has another."""
     if when != of(status, is_change=is_change):
-        _watch_fields()
+        watch_fields()
         _put(status.st_dev, status.st_ino, is_change, _found(status, is_change), when)
 
 
@@ -42,7 +42,8 @@ def _found(status: os.stat_result, is_change: bool) -> int:
 
 
 @cache
-def _watch_fields() -> None:
+def watch_fields() -> None:
+    """From now on, the script's code is shown the true times."""
     cls: Any = os.stat_result
     for name in "st_mtime", "st_mtime_ns", "st_ctime", "st_ctime_ns":
         setattr(cls, name, _field(name))
