@@ -532,7 +532,7 @@ class Describer:
             with unwatched:
                 self._matched += matches(spelling, self.name, table)
         if top is None:
-            if mode & WRITE and name.parents and not exists(name.parents[0]):
+            if mode & WRITE and name.parents:
                 self._await_folder(name.parents[0])
             if (found := self._mode_on_disk(mode, name)) is None:
                 return ["device", form, spelling]
@@ -585,7 +585,7 @@ class Describer:
         return is_named or any(self._entries[each].mode & LINK for each in above)
 
     def _await_folder(self, folder: str) -> None:
-        if folder not in self._below and not folder.startswith(self._scratch.root):
+        if not (folder in self._below or folder.startswith(self._scratch.root) or exists(folder)):
             with unwatched:
                 self._looks.before(How.AWAIT, folder)
 

@@ -56,7 +56,11 @@ def upwards(path: str) -> Iterator[str]:
 
 
 def is_within(path: str, tops: Container[str]) -> bool:
-    return any(each in tops for each in upwards(path))
+    while path not in tops:
+        path = path.rpartition("/")[0]
+        if not path:
+            return False
+    return path not in ("", "/")
 
 
 def walk(path: str) -> Iterator[tuple[str, stat_result]]:

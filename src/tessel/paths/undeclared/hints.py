@@ -119,7 +119,7 @@ def uses_databases(function: object) -> bool:
 
 def _is_among(path: str, words: set[str]) -> bool:
     name = os.path.basename(path)
-    return any(name in word.split("/") for word in words)
+    return name in words or any(name in word.split("/") for word in words if name in word)
 
 
 def _words_in(codes: list[CodeType]) -> set[str]:

@@ -183,13 +183,16 @@ class Looks:
             return False
         look.ticket = link.next_ticket
         if link.settled < look.ticket:
-            for folder in takewhile(lambda each: not exists(each), parents(path)):
+            status = sights.status_of(path)
+            lacking = [] if status else [*takewhile(lambda each: not exists(each), parents(path))]
+            for folder in lacking:
                 self._note(How.AWAIT, folder, look)
-        if link.settled < look.ticket and how is not How.AWAIT:
-            self._note(how, path, look, follows)
-            folder = os.path.dirname(path)
-            if how is How.WRITE and may_wait and sights.status_of(folder) is None:
-                self._note(How.TEST, folder, look)  # It will fail for want of that.
+            if how in _CHANGING:
+                self._note_change(how, path, look, follows, status)
+            elif how is not How.AWAIT:
+                self._note(how, path, look)
+            if how is How.WRITE and may_wait and lacking:
+                self._note(How.TEST, lacking[0], look)  # It will fail for want of that.
         return self._lines.get(line) is _Line.WAITS
 
     def is_sought(self, path: str) -> bool:
@@ -321,7 +324,7 @@ class Looks:
         """Whether a path is undeclared, and the script has not written it since the last call."""
         written = self._looks[How.WRITE].get(path)
         is_fresh = written and written.ticket == self._link.next_ticket
-        return not is_fresh and self._snapshots.known.keys().isdisjoint((path, *parents(path)))
+        return not (is_fresh or self._is_declared(path))
 
     def _is_unfilled(self, how: How, path: str) -> bool:
         """Whether the script takes away an empty folder, which it may have made for a task."""
@@ -361,20 +364,25 @@ class Looks:
             )
             return is_wanted or self._written.ticket_of(path) >= since
 
-    def _note(self, how: How, path: str, look: Look, follows: int = sys.maxsize) -> None:
-        if how in _CHANGING:
-            if crowding := self._past.crowding:
-                self._link.wait(crowding)
+    def _note_change(
+        self, how: How, path: str, look: Look, follows: int, status: os.stat_result | None
+    ) -> None:
+        if crowding := self._past.crowding:
+            self._link.wait(crowding)
             status = sights.status_of(path)
-            if how is not How.PASS or not (status and S_ISDIR(status.st_mode)):
-                with self._disk.lock:
-                    is_sure = how is not How.PASS
-                    self._past.before_change(path, look.line, is_sure=is_sure, follows=follows)
-                    is_own = status and status.st_mtime_ns >= self._disk.run.began_ns - _TICK_NS
-                    is_declared = self._snapshots.known.keys() & {path, *parents(path)}
-                    if how is How.WRITE and is_own and not is_declared:
-                        self._past.reused.add(path)
-            return
+        if how is not How.PASS or not (status and S_ISDIR(status.st_mode)):
+            with self._disk.lock:
+                self._past.before_change(
+                    path, look.line, is_sure=how is not How.PASS, follows=follows
+                )
+                is_own = status and status.st_mtime_ns >= self._disk.run.began_ns - _TICK_NS
+                if how is How.WRITE and is_own and not self._is_declared(path):
+                    self._past.reused.add(path)
+
+    def _is_declared(self, path: str) -> bool:
+        return not self._snapshots.known.keys().isdisjoint((path, *parents(path)))
+
+    def _note(self, how: How, path: str, look: Look) -> None:
         looks = self._looks[how]
         if look.patterns and (earlier := looks.get(path)) and earlier.ticket > self._link.settled:
             look.patterns = earlier.patterns and look.patterns | earlier.patterns
