@@ -77,7 +77,7 @@ class Planner:
     def plan(self, site: Site, way: ShortWay, widening: Widening | None, is_calm: Guard) -> Plan:
         """`is_calm` stands for the tests that come before a call's place in the output is noted."""
         link, lock, number, freeze = self._link, self._lock, site.number, self._homes.freeze
-        before, send, rename, recall, is_ready, reader = way
+        (before_first, before_second), send, rename, recall, is_ready, reader = way
         tables, entries = self._waiter.aliases.defaults, self._waiter.entries
         unguarded, end_call = self._sites.catchers.unguarded, self._output.end_call
         last_calls, counts = history.last_calls, history.counts
@@ -98,7 +98,8 @@ class Planner:
                     gc.set_threshold(0)  # A finalizer would find objects half renamed.
                     last_calls[number] = link.next_ticket
                     counts[number] += 1
-                    before()
+                    before_first()
+                    before_second()
                     if recall is None:
                         files = NO_FILES if is_ready() else None
                     else:

@@ -207,26 +207,78 @@ static PyObject *gather(PyObject *module, PyObject *const *args, Py_ssize_t coun
     return batches;
 }
 
-static PyObject *key_of_call(PyObject *module, PyObject *const *args, Py_ssize_t count) {
-    if (count != 5 || !PyDict_Check(args[3])) {
-        return PyErr_Format(PyExc_TypeError, "wrong arguments for key_of_call");
+/* These three are those of `originals`. */
+static PyObject *by_version, *spill;
+static Py_ssize_t most_versions;
+
+static PyObject *note_in(PyObject *module, PyObject *args) {
+    if (!PyArg_ParseTuple(args, "O!nO", &PyDict_Type, &by_version, &most_versions, &spill)) {
+        return NULL;
     }
-    uint64_t mark = search(args, 2, NULL);
-    PyObject *versions = PyErr_Occurred() ? NULL : PySequence_Fast(args[2], "expected versions");
-    PyObject *key = versions ? PyTuple_New(2 + Py_SIZE(versions)) : NULL;
-    for (Py_ssize_t at = 0; key != NULL && at < Py_SIZE(versions); at++) {
-        PyObject *found = PyDict_GetItem(args[3], PySequence_Fast_GET_ITEM(versions, at));
-        PyTuple_SET_ITEM(key, 2 + at, Py_NewRef(found ? found : Py_None));
+    Py_INCREF(args);
+    Py_RETURN_NONE;
+}
+
+static PyObject *key_of_call(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 5 || !is_sequence(args[3])) {
+        return PyErr_Format(PyExc_TypeError, "wrong arguments for a call's key");
+    }
+    PyObject *writes = args[3];
+    int way = Py_SIZE(writes) ? 1 + PyLong_CheckExact(PySequence_Fast_GET_ITEM(writes, 0)) : 0;
+    uint64_t mark = mixed_with(search(args, 2, NULL), 2 * way + (args[4] == Py_True));
+    Py_ssize_t size = PyErr_Occurred() ? -1 : PyObject_Size(args[2]);
+    PyObject *versions = size > 0 ? PyObject_GetIter(args[2]) : NULL, *version;
+    PyObject *key = PyErr_Occurred() ? NULL : PyTuple_New(1 + size);
+    for (Py_ssize_t at = 0; key && at < size && (version = PyIter_Next(versions)); at++) {
+        PyObject *given = PyDict_GetItem(by_version, version);
+        PyTuple_SET_ITEM(key, 1 + at, Py_NewRef(given ? given : Py_None));
+        Py_DECREF(version);
     }
     if (key != NULL) {
         PyTuple_SET_ITEM(key, 0, PyLong_FromUnsignedLongLong(mark));
-        PyTuple_SET_ITEM(key, 1, Py_NewRef(args[4]));
     }
     Py_XDECREF(versions);
     if (PyErr_Occurred()) {
         Py_CLEAR(key);
     }
     return key;
+}
+
+static int enter_version(long long number, PyObject *given) {
+    PyObject *version = PyLong_FromLongLong(number);
+    int status = version ? PyDict_SetItem(by_version, version, given) : -1;
+    Py_XDECREF(version);
+    return status;
+}
+
+static int enter_outputs(long long ticket, PyObject *last, int has_write) {
+    PyObject *result = PyTuple_GET_ITEM(last, 1), *batches = PyTuple_GET_ITEM(result, 0);
+    if (PyDict_GET_SIZE(by_version) <= most_versions) {
+        return enter_version(ticket + 1, result) ||
+               (has_write && enter_version(ticket + 2, PyTuple_GET_ITEM(last, 2)));
+    }
+    for (Py_ssize_t at = 0; at < Py_SIZE(batches); at++) {
+        PyObject *nothing = PyObject_CallOneArg(spill, PyTuple_GET_ITEM(batches, at));
+        if (nothing == NULL) {
+            return -1;
+        }
+        Py_DECREF(nothing);
+    }
+    return 0;
+}
+
+static PyObject *note_as_last(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 7 || args[0] == Py_None) {
+        return count == 7 ? Py_NewRef(Py_False) : PyErr_Format(PyExc_TypeError, "expected 7 arguments");
+    }
+    PyObject *last = args[0], *writes = args[5], *key = key_of_call(module, args + 2, 5);
+    int is_same = key && Py_SIZE(writes) < 2 &&
+                  PyObject_RichCompareBool(key, PyTuple_GET_ITEM(last, 0), Py_EQ) > 0;
+    Py_XDECREF(key);
+    if (is_same) {
+        enter_outputs(PyLong_AsLongLong(args[1]), last, Py_SIZE(writes));
+    }
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(is_same);
 }
 
 static PyObject *is_interned(PyObject *module, PyObject *value) {
@@ -238,6 +290,8 @@ static PyMethodDef functions[] = {
     {"is_one", is_one, METH_O},
     {"gather", (PyCFunction)gather, METH_FASTCALL},
     {"key_of_call", (PyCFunction)key_of_call, METH_FASTCALL},
+    {"note_in", note_in, METH_VARARGS},
+    {"note_as_last", (PyCFunction)note_as_last, METH_FASTCALL},
     {"is_interned", is_interned, METH_O},
     {NULL},
 };

@@ -1,4 +1,4 @@
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
 def install(
@@ -27,14 +27,29 @@ def gather(
     are passed over, since those are among `objects` too.
     """
 
+def note_in(by_version: dict[int, Any], most: int, spill: Callable[[Any], None], /) -> None:
+    """Take those parts of `originals`, before the next two are used."""
+
 def key_of_call(
     arguments: tuple[object, ...],
     objects: Sequence[object],
-    versions: Iterable[int],
-    table: dict[int, Any],
-    more: object,
+    inputs: Collection[int],
+    writes: Sequence[object],
+    is_checked: bool,
     /,
 ) -> tuple[Any, ...]:
-    """Return a hash of the addresses that `gather` would find, `more`, and each version's entry."""
+    """Return what is the same for two calls whose outputs can hold the same values."""
+
+def note_as_last(
+    last: tuple[object, Any, Any] | None,
+    ticket: int,
+    arguments: tuple[object, ...],
+    objects: Sequence[object],
+    inputs: Collection[int],
+    writes: Sequence[object],
+    is_checked: bool,
+    /,
+) -> bool:
+    """If a call with one result has the key in `last`, note the rest of that for its outputs."""
 
 def is_interned(value: object, /) -> bool: ...

@@ -453,6 +453,10 @@ def tell_owners(reached: list[Any], outputs: list[list[Any]]) -> Iterator[int]:
             yield from copy.tally.tell_owners(catalog.keys.get(id(cache), ""), outputs)
 
 
+#: The caches that tasks reach.
+reached = _known.values()
+
+
 def keep_unreached(guard: Guard) -> None:
     guard.expect_empty(_known)
 

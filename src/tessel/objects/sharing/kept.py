@@ -155,6 +155,11 @@ class Keeper:
         found: object
         if (cls := type(instance)) is dict or cls is list:
             found = kept.digest = digest(instance)
+            if found != kept.outline:
+                if kept.outline is not None:
+                    self._log((CHANGE, kept.sampled + TICK / 2, kept.token))
+                    kept.changed = time
+                kept.outline, kept.encoded = found, None
         elif is_trapped := cls in native.real_types:
             self.trapped.add(kept)
             found, kept.digest = self._outline_of_trapped(instance), 0

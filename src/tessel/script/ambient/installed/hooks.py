@@ -20,6 +20,7 @@ from tessel.usercode.gating import _hooks
 from tessel.values.errors import CannotTravel
 
 _METHODS = types.MethodType, types.BuiltinMethodType
+_CONTAINERS = list, dict, set
 _callees: dict[object, Callee] = {}
 _open: dict[int, "_Block"] = {}  # By the id of the manager.
 _passed_over: dict[int, Any] = {}  # Roots that lead to no surveyed library, by id.
@@ -46,6 +47,12 @@ def for_use(function: Any, root: Any) -> Any:
 def for_passed(function: Any, root: Any) -> Any:
     """The same for a parameter or a loop's variable, which is seldom a library's."""
     inner = _hooks.unchecked(function)
+    if (
+        type(root) in _CONTAINERS
+        and type(inner) is types.BuiltinMethodType
+        and inner.__self__ is root
+    ):
+        return function
     if type(inner) in _METHODS and not issubclass(type(inner.__self__), type | types.ModuleType):
         is_librarys = _is_held(root)
     else:
