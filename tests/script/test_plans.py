@@ -19,9 +19,9 @@ from tessel.values.calls import PackedTask
 #: Each function with the number of its conditions and calls, and the one that stands in for it.
 SKIPPED = [
     (Caller.call, 116, Caller._plan),
-    (Homes.send, 70, Homes.keep),
+    (Homes.send, 71, Homes.keep),
     (Sites.must_wait, 16, Sites.keep),
-    (PackedTask.sender, 45, PackedTask.keep),
+    (PackedTask.sender, 46, PackedTask.keep),
     (Submitter._building_way, 21, Submitter._building_way),
     (Files.commit, 34, Files.commit_of_reader),
     (Aliases._note_tables, 20, Aliases._calm_guard),
