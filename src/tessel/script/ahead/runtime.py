@@ -77,7 +77,6 @@ class Runtime:
         session.unwind = session.finish = end  # type: ignore[method-assign,assignment]
         if kernel := getattr(ipython(), "kernel", None):  # Its sockets' threads have gone too.
             kernel.session.send = lambda *_, **__: None
-||||||| e6bb7fd0
         if session._waiter:
             session._waiter.paths.assumes_success = True
         files._shower._is_closed, files._shower._thread = True, here
