@@ -66,6 +66,7 @@ from tessel.trees.tree import (
     item_of,
     walk,
 )
+from tessel.undo import is_placeholder
 from tessel.values import origin
 from tessel.values._marshal import dumps
 from tessel.values.nodes import ATOMS
@@ -81,6 +82,8 @@ _PERMISSIONS = 0o7777 << PERMISSIONS_SHIFT
 _MAX_LINKED_BYTES = 256 * 2**20
 _MAX_PLACED = 500_000
 _UPDATE = READ | WRITE
+
+_HUGE = b" %d" % 10**15
 
 
 class UnusualPaths(BaseException):
@@ -155,6 +158,7 @@ class Describer:
         looks: Looks,
         resolve: Callable[[object], object],
     ) -> None:
+        self.forgotten: set[str] = set()  #: In a scout: the outputs of the last turn that it left.
         self._table, self._names, self._snapshots, self._scratch = table, names, snapshots, scratch
         self._disk, self._publisher, self._history = disk, publisher, history
         self._looks, self._resolve, self._discard = looks, resolve, snapshots.discard
@@ -274,6 +278,8 @@ class Describer:
 
     def _old_size(self, path: str) -> bytes:
         status = None if path in self._entries else status_of(path)
+        if self._disk.is_private and path not in self._entries and (not status or status.st_size):
+            return _HUGE  # A call may adopt an attempt that was told of a larger file than its own.
         return b" %d" % status.st_size if status else b" "
 
     def _state(self, name: Name, mode: int) -> int:
@@ -600,9 +606,19 @@ class Describer:
         # Looked at last, since it is set before a shown version takes the old content's place.
         return found if entry.permissions is None else entry.permissions.get(name, 0)
 
+    def _will_be_occupied(self, mode: int, path: str) -> bool:
+        """In a scout. If each turn writes one file, the script will find the last turn's there."""
+        if not mode & WRITE or mode & (READ | DIRECTORY):
+            return False
+        return is_placeholder(path) or (
+            path in self.forgotten and path not in self._snapshots.known
+        )
+
     def _mode_on_disk(self, mode: int, name: Name) -> int | None:
         """Adjust a mode to what is at a path that is not pending. None for a device."""
         path = name.real
+        if self._disk.is_private and self._will_be_occupied(mode, path):
+            return mode | OCCUPIED | REPLACES
         folder = name.parents[0] if name.parents else ""
         if not path:
             raise ValueError("the root directory cannot be a task's file parameter")

@@ -22,6 +22,7 @@ from tessel.paths.operands import GONE
 from tessel.paths.publish import Publisher
 from tessel.paths.renamed import keeping_links
 from tessel.paths.repeats import Repeats, SitesPaths
+from tessel.paths.scouting import ForScouts
 from tessel.paths.scratch import Scratch
 from tessel.paths.showing import Shower
 from tessel.paths.snapshots import Snapshots
@@ -137,6 +138,9 @@ class Files:
         self.before_call, self.saw_last_line = ahead.before_call, ahead.saw_last_line
         self.saw_cell_begin, self.saw_cell_end = ahead.saw_cell_begin, ahead.saw_cell_end
         parts = table, names, snapshots, scratch, disk, publisher, describer, looks, ahead
+        self.for_scouts = ForScouts(
+            self._lock, table, disk, publisher, self._shower, describer, looks, self.retirer
+        )
         self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()
         hooks.listen(self._closing)

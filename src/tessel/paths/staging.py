@@ -89,6 +89,8 @@ class Staging:
 
     def ask(self, paths: dict[int, str], *, is_due: bool = False) -> None:
         """Have these versions of paths staged, unless they have been asked for already."""
+        if self._disk.is_private:
+            return
         new: defaultdict[bytes, list[int]] = defaultdict(list)
         for version, path in paths.items():
             if version not in self._asked and (folder := self._folder_for(path)):
@@ -112,6 +114,11 @@ class Staging:
             self.written[version] = StagedTree(staged)
             if version not in self._asked:  # Dropping takes no lock.
                 self.drop([version])
+
+    def enter_scout(self) -> None:
+        """What has been staged is the script's."""
+        for table in self._link.staged, self._asked, self.written:
+            table.clear()
 
     def is_asked(self, version: int) -> bool:
         return version in self._asked

@@ -110,6 +110,7 @@ class Looks:
         hints: Hints,
         temporaries: Temporaries,
     ) -> None:
+        self.is_pretending = False  #: A scout's last wait has ended with no true results.
         self._link, self._disk, self._snapshots, self._past = link, disk, snapshots, past
         self._written, self._hints, self._temporaries = written, hints, temporaries
         self.open_files = OpenFiles(link, disk, past, temporaries.may_be_in_use)
@@ -352,6 +353,8 @@ class Looks:
         return was_read and (how is not How.PASS or status.st_mtime_ns >= self._started_ns)
 
     def _came(self, how: How, path: str, look: Look, since: int) -> bool:
+        if self.is_pretending:  # A line stops waiting once a wait has brought nothing.
+            return True
         with self._disk.lock:
             names = self._written.names_since(path, since)
             has_entries = how in (How.LIST, How.DECLARE, How.REMOVE)

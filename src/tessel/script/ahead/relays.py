@@ -49,7 +49,7 @@ class Relay(Spine):
             self._begin(members[0])
         awaits_own, self._awaits_own, self._unpaced = self._awaits_own, False, 0
         self._waits += awaits_own
-        self._forker.runtime.is_pretending = False
+        self._forker.runtime.files.pretend(False)
         if self._is_own and self._waits <= self._depth:
             with self._lane.idle() if awaits_own else contextlib.nullcontext():
                 if self._link.obtain(wait, is_patient=True):

@@ -139,7 +139,7 @@ class Spine(_Scout):
         if dry := self._dry_turn():
             self._pass(dry, wait)
             return None
-        self._forker.runtime.is_pretending = False
+        self._forker.runtime.files.pretend(False)
         if not is_new:
             self._look_for_chain()
             if self._awaits_own:  # Even if it has ended, a finisher does the rest sooner.
@@ -198,7 +198,7 @@ class Spine(_Scout):
 
     def _note_call(self, call: Call) -> None:
         tainted, first = self._tainted, self._link.next_ticket
-        sources = [*call[3], *self._forker.runtime.updated_paths()]
+        sources = [*call[3], *self._forker.runtime.files.updated_paths()]
         taint = next((tainted[each] for each in sources if each in tainted), None)
         self._taint = taint if self._taint or not self._calls else None
         if taint:
@@ -286,7 +286,7 @@ class Spine(_Scout):
         awaited = wait.fetch.versions if wait.fetch else []
         made = range(dry.began[0], self._link.next_ticket)[-_MOST_REMEMBERED:]
         self._tainted |= dict.fromkeys([*made, *awaited], self._skipped)
-        if not self._forker.runtime.are_paths(awaited):
+        if not self._forker.runtime.files.are_paths(awaited):
             known.lacking.update(awaited)
         self._pass(dry, wait)
 
@@ -301,7 +301,8 @@ class Spine(_Scout):
         """Get past a wait with no true values, by an earlier turn's or by leaving this one."""
         link, habit, catcher = self._link, dry.loop.habit, catcher_of(dry, wait.frame)
         link.leave_calls()
-        self._dry, self._forker.runtime.is_pretending = self._dry + 1, True
+        self._dry += 1
+        self._forker.runtime.files.pretend(True)
         # A library gets a function's result, and may not know what to do with a made-up one.
         carries = habit.rung is Rung.CARRY or habit.is_hidden or (not catcher and habit.has_calls)
         sample = self._known.sample_for(wait) if carries and self._dry < _MOST_DRY else None
@@ -346,7 +347,7 @@ class Spine(_Scout):
         """The script will have dealt with that turn's files, and no finisher should copy them."""
         self._link.leave_calls()
         runtime = self._forker.runtime
-        paths = runtime.forget_paths(turn.began[0])
+        paths = runtime.files.forget_paths(turn.began[0])
         self._forker.roll_back_files(turn.began[1])
         for path in paths:
             self._tainted[path if runtime.exists(path) else f"missing {path}"] = self._skipped
