@@ -8,7 +8,7 @@ from tessel.core.ledger import read_batches
 from tessel.protocol.ahead import FAR
 from tessel.protocol.script import Report
 from tessel.store.parts import checksum
-from tests.simulator.ahead import programs
+from tests.simulator.ahead import files, programs
 from tests.simulator.checker import Checker
 
 
@@ -16,6 +16,7 @@ class AheadChecker(Checker):
     def __init__(self, world):
         super().__init__(world)
         self.executions = []  #: Each is a call, what it read, and whether it was speculative.
+        self._found = []  # By execution: in the undeclared file.
         self._makers = {}  # By checksum: an index into that, and which output it is.
         self._execution_of, self._call_of = {}, {}  # For all that the script has seen, in any run.
         self._names = set()  # Of the ledger's live records.
@@ -23,11 +24,13 @@ class AheadChecker(Checker):
     def opened(self, run):
         self._run, self._pieces = run, []
         run.expected_values = run.program.sequential()
+        self.contents = files.contents(run.program)
 
     def attempted(self, program, ticket, versions, read, made):
         assert ticket >= FAR or max(versions, default=0) < FAR, "a call has read from an attempt"
         for position, value in enumerate(made, 1):
             self._makers[checksum(value)] = len(self.executions), position
+        self._found.append(program.found(ticket))
         self.executions.append((program.calls[ticket], read, ticket >= FAR))
 
     def shown(self, label, value):
@@ -55,6 +58,8 @@ class AheadChecker(Checker):
             ran, read, _ = self.executions[execution]
             call = calls.get(ticket := version - position)
             assert call and call.arguments == ran.arguments, "a call has another's result"
+            is_fresh = self._found[execution] == self.contents[ticket]
+            assert is_fresh or files.READS not in call.arguments, "a result rests on a stale read"
             is_new = ticket not in self._execution_of
             known = self._execution_of.setdefault(ticket, execution)
             assert known == execution, "the script has seen two results of one call"
@@ -99,7 +104,9 @@ class AheadChecker(Checker):
         for report in run.reports:
             call = calls[report.ticket]
             assert report.kind == call.kind, "a report has the master's number for its kind"
-            assert report.data == programs.report(call) or (report.crash and report.failed)
+            expected = files.tagged(programs.report(call), call, self.contents[report.ticket])
+            is_right = report.data == expected or (report.crash and report.failed)
+            assert is_right or (files.written_by(call) and programs.report(call) in report.data)
 
     def settled(self, run):
         """The scouts have been dismissed, and nothing of theirs is left."""

@@ -11,6 +11,7 @@ import msgspec
 from tessel.protocol import ahead, script
 from tessel.protocol.work import Define
 from tessel.store.parts import make_part, read_private
+from tests.simulator.ahead import files
 from tests.simulator.masters import KINDS
 
 _NONSENSE = [
@@ -160,6 +161,9 @@ class Scout:
             if not (known and self._habits.error_rate):
                 return
             inputs = [random.choice(known) if not each or error == "i" else each for each in inputs]
+        if files.READS in arguments and random.random() < 0.9:
+            content = self._run.world.checker.contents[at.ticket]
+            self._send(ahead.Give([-1 if random.random() < self._habits.error_rate else content]))
         if error == "a":
             arguments = b"9" + arguments
         elif error == "k" and not call.raises:  # Workers look a failure's kind up.

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from tessel.core.ahead import adopter, attempts, matching
+from tessel.core.ahead import adopter, attempts, matching, promises
 from tests.simulator.ahead.world import simulate
 
 
@@ -35,12 +35,18 @@ def test_resumes_give_calls_the_attempts_that_they_had_adopted(first):
     assert counted["renamed"] and counted["promised"] and counted["runs"] > 40
 
 
-def draw_complaint(complaint, faults=()):
+@pytest.mark.parametrize("first", [0, 20])
+def test_an_attempt_that_read_a_stale_file_is_taken_back_under_faults(first):
+    counted = counts(simulate(seed, has_file=True) for seed in range(first, first + 20))
+    assert counted["adopted"] > 100 and counted["stale attempts"]
+
+
+def draw_complaint(complaint, faults=(), **how):
     """A bug has been planted. On some seeds another check may fail first."""
     for seed in range(150):
         gc.collect()
         try:
-            simulate(seed, faults)
+            simulate(seed, faults, **how)
         except AssertionError as error:
             if complaint in str(error):
                 return
@@ -86,3 +92,8 @@ def test_a_call_that_is_recorded_beside_its_attempt_is_caught(monkeypatch):
 
     monkeypatch.setattr(attempts.Attempts, "_end", end)
     draw_complaint("two live records")
+
+
+def test_a_promise_of_an_attempt_that_has_yet_to_be_checked_is_caught(monkeypatch):
+    monkeypatch.setattr(promises, "tag_of", lambda size: 0)
+    draw_complaint("a stale read", has_file=True)

@@ -11,7 +11,7 @@ from tessel.protocol import ahead, script
 from tessel.protocol.nodes import Ran
 from tessel.protocol.nodes import Run as RunUnit
 from tessel.protocol.work import Body, Define
-from tests.simulator.ahead import programs
+from tests.simulator.ahead import files, programs
 from tests.simulator.ahead.checker import AheadChecker
 from tests.simulator.ahead.keeper import Keeper
 from tests.simulator.ahead.scouts import Habits, Position, Scout
@@ -32,6 +32,7 @@ class Behaviour:
 
     def __init__(self, run):
         self._graph, self.calls, self._varies = run.master.graph, self, run.program.varies
+        self._run, self.given = run, {}  # The second is by ticket.
 
     def __getitem__(self, ticket):
         graph = self._graph
@@ -45,7 +46,15 @@ class Behaviour:
         return random.randbytes(8) if self._varies and not call.is_constant else b""
 
     def report(self, ticket):
-        return programs.report(self[ticket])
+        return files.tagged(programs.report(self[ticket]), self[ticket], self.found(ticket))
+
+    def found(self, ticket):
+        """Return what it finds in the undeclared file: the last that it is given, or the disk's."""
+        if self._run.world.is_trusted and ticket < ahead.FAR:
+            return self._run.world.checker.contents[ticket]
+        given = self.given.get(ticket, ())
+        found = [each if each < 0 else files.written_by(self[each]) for each in given]
+        return next(filter(None, reversed(found)), self._run.retirer.on_disk)
 
 
 class ScoutedRun(Run):
@@ -55,9 +64,14 @@ class ScoutedRun(Run):
         super().__init__(world, program)
         self.scouts, self.kinds, self.folder = {}, [], self._drive.folder
         self.news = Counter()  #: What the master has said of run-ahead, by type.
-        world.runs[self.job.id, self.job.epoch] = Behaviour(self), world.checker
+        self._behaviour, self.retirer = Behaviour(self), files.Retirer(self, self.master.on_script)
+        world.runs[self.job.id, self.job.epoch] = self._behaviour, world.checker
         self._keeper = Keeper(self, self._on_script)
         self._send, self.master.on_script = self.master.on_script, self._keeper.on_script
+        if world.is_trusted:
+            self.master.dispatcher._forwarding.reserve.trust.sites.add(0)
+        elif world.has_file:
+            self._send(script.Distrust(0))
         self._syncs = (at for at, (step, _) in enumerate(program.steps) if step == "sync")
         self._position, self._is_asking, self._put_off = None, False, None
         self._early = set()  # Units.
@@ -69,6 +83,8 @@ class ScoutedRun(Run):
                 is_attempt = body.calls[-1].ticket >= ahead.FAR
                 assert bool(body.ahead) == is_attempt, "an attempt runs outside its jail"
                 assert not is_attempt or len(body.calls) == 1, "an attempt shares a unit"
+                for call in body.calls:
+                    self._behaviour.given[call.ticket] = body.given.get(call.ticket, ())
                 self._early.update([message.unit] * (body.ahead == ahead.EARLY))
         super().send_all(step)
         for number, message in step.to_scout:
@@ -84,8 +100,12 @@ class ScoutedRun(Run):
             message.outcome.is_early = message.unit in self._early
         super().on_node(host, message)
 
+    def on_stale(self, report):
+        self._keeper.voids += 1
+        self.master.ahead.attempts.counted["stale attempts"] += report.is_ahead
+
     def to_script(self, message):
-        super().to_script(message)
+        super().to_script(self.retirer.check(message) if self.world.has_file else message)
         if isinstance(message, ahead.News):
             self.news[type(message)] += 1
         if isinstance(message, ahead.Promised):
@@ -114,6 +134,7 @@ class ScoutedRun(Run):
                 self.kinds.append(kind)
             case script.Submit(calls) if calls:
                 self._position = None
+                self.retirer.last_call = [*self.program.calls][graph.count + len(calls) - 2]
                 self._send(ahead.Places(0, [(graph.count + at,) for at in range(len(calls))]))
             case script.Fetch():
                 self._begin_wait()
@@ -170,6 +191,9 @@ class AheadWorld(World):
     habits = Habits()
     fickle = 0.0  #: The chance that a miss dismisses the scouts, and that a wait starts one more.
     redo_rate = 0.0
+    has_file = False  #: See `files`.
+    #: Whether the line that uses it is. Its calls are then never stale, but its attempts may be.
+    is_trusted = False
     keeping_seconds = 0.0  #: The master hears of a kept promise up to so much later.
     seen = 0  #: The latest version that any run has asked for.
 
@@ -194,9 +218,13 @@ class AheadWorld(World):
         self.faults = Faults(self, faults or random.sample(FAULTS, random.choice([1, 3, 9])))
 
 
-def simulate(seed, faults=()):
+def simulate(seed, faults=(), *, has_file=False):
     with scaled_down(), tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder:
         world = AheadWorld(seed, folder)
         world.shuffle(faults)
+        if has_file:
+            world.program = files.with_file(world.program, world.random)
+            world.has_file, world.redo_rate = True, 0.0
+            world.is_trusted = world.random.random() < 0.5
         world.outcome = world.play()
         return world
