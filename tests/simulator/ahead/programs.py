@@ -51,8 +51,11 @@ class Script:
         return Program(self.steps, window, varies)
 
 
-def members(count, years, seconds=1.0, *, sizes=(20, 20), are_equal=False):
-    """Each step's second output is printed. With `are_equal`, all members make the same calls."""
+def members(count, years, seconds=1.0, *, sizes=(20, 20), are_equal=False, waits=True):
+    """The last step's second output is printed, and with `waits` each one's.
+
+    With `are_equal`, all members make the same calls.
+    """
     script = Script()
     for member in range(count):
         state = []
@@ -60,7 +63,8 @@ def members(count, years, seconds=1.0, *, sizes=(20, 20), are_equal=False):
             label = year if are_equal else f"{year}.{member}"
             new, mean = script.call(0, label, state, sizes, seconds)
             script.drop(*state)
-            script.sync(mean)
+            if waits or year == years - 1:
+                script.sync(mean)
             script.drop(mean)
             state = [new]
         script.drop(*state)

@@ -19,6 +19,8 @@ _NONSENSE = [
     script.Submit([(0, 0, b"", [], -3)], []),
     script.Submit([(0, 0, b"", [], 2**40)], []),
     script.Submit([], [-(2**20)]),
+    script.Submit([], [2**20]),
+    script.Submit([], [], [(-1, 2**40), (2**20, 3)]),
     script.Fetch(0, [2**31], False),
     script.Fetch(0, [0], False),
     script.Fetch(0, [-(2**20)], False),
@@ -100,6 +102,7 @@ class Scout:
             skipped_to = self._end_of_turn()
         elif not (yield from self._wait(at.awaited, is_patient=True)):
             return
+        unawaited = at.next_ticket
         for index, (step, item) in enumerate(steps[at.step :], at.step):
             is_skipped = at.calls < skipped_to or (step != "call" and at.calls == skipped_to)
             if self._random.random() < self._habits.mishap_rate and (yield from self._mishap()):
@@ -116,7 +119,11 @@ class Scout:
                 at.calls, at.ticket = at.calls + 1, at.ticket + 1 + len(item.sizes)
             elif step == "drop" and item < 0 and item in at.numbers:
                 self._send(script.Submit([], [at.numbers.pop(item)]))
+            elif step == "drop" and not is_skipped and at.numbers.get(item, 0) >= unawaited:
+                self._send(script.Submit([], [at.numbers[item]]))
             elif step == "sync" and not is_skipped:
+                if self._random.random() >= self._habits.error_rate:
+                    unawaited = at.next_ticket
                 wanted = [at.numbers[version] for version in item if version in at.numbers]
                 if (yield from self._wait(wanted, is_patient=self._last_call is not None)):
                     continue

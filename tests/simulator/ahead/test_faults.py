@@ -25,6 +25,7 @@ def test_speculation_changes_no_answer_under_faults(first):
         and counted["renamed"]
         and counted["wasted"]
         and counted["promised"]
+        and counted["intermediates freed"]
     )
 
 

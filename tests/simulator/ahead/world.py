@@ -3,9 +3,11 @@
 import tempfile
 from collections import Counter
 from functools import partial
+from unittest import mock
 
 import msgspec
 
+from tessel.core.ahead import intermediates
 from tessel.core.tables import DONE
 from tessel.protocol import ahead, script
 from tessel.protocol.nodes import Ran
@@ -204,6 +206,8 @@ class AheadWorld(World):
 
     def start_run(self):
         assert [kind.digest for kind in KINDS] == [1, 2, 3]
+        if self.habits and self.habits.error_rate:  # The script may want what a scout did not.
+            self.checker.edited |= any(each["intermediates freed"] for each in self.counted)
         self.run = ScoutedRun(self, self.program)
         self.counted.append(self.run.master.ahead.attempts.counted)
 
@@ -219,7 +223,11 @@ class AheadWorld(World):
 
 
 def simulate(seed, faults=(), *, has_file=False):
-    with scaled_down(), tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder:
+    with (
+        scaled_down(),
+        mock.patch.multiple(intermediates, _LEAST_BYTES=100, _LEAST_FULLNESS=seed % 2),
+        tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder,
+    ):
         world = AheadWorld(seed, folder)
         world.shuffle(faults)
         if has_file:
