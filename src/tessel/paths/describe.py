@@ -532,7 +532,7 @@ class Describer:
             with unwatched:
                 self._matched += matches(spelling, self.name, table)
         if top is None:
-            if mode & WRITE and name.parents and not exists(name.parents[0]):
+            if mode & WRITE and name.parents:
                 self._await_folder(name.parents[0])
             if (found := self._mode_on_disk(mode, name)) is None:
                 return ["device", form, spelling]
@@ -540,6 +540,8 @@ class Describer:
         elif entries[top].mode & GONE:
             is_orphan = top != path and name.parents[0] not in self._below
             mode |= READ | (NO_FOLDER if is_orphan else 0)
+            if mode & WRITE and top == path:
+                entries[top].refilled = self._link.next_ticket
         elif mode & WRITE:
             mode = _after(entries[top], mode) | entries[top].mode & _MERGING
             is_placed = not self._placed.isdisjoint((path, *name.parents))
@@ -585,7 +587,7 @@ class Describer:
         return is_named or any(self._entries[each].mode & LINK for each in above)
 
     def _await_folder(self, folder: str) -> None:
-        if folder not in self._below and not folder.startswith(self._scratch.root):
+        if not (folder in self._below or folder.startswith(self._scratch.root) or exists(folder)):
             with unwatched:
                 self._looks.before(How.AWAIT, folder)
 
