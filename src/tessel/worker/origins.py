@@ -21,6 +21,8 @@ def marks(
     result: list[Any], program: Program, arguments: Arguments | None, atoms: tuple[Any, ...]
 ) -> dict[int, literals.Constant]:
     """`atoms` are the arguments of a call that has nothing else."""
+    if len(result) == 1 and result[0] is None:
+        return {}
     found = literals.followed(holders := _inside(result))
     if arguments is not None and (inputs := arguments.groups()):
         found = [*itertools.filterfalse(set(program.constants).__contains__, found)]

@@ -8,6 +8,7 @@ from contextlib import suppress
 from stat import S_IMODE, S_IRWXU, S_ISDIR, S_ISGID
 
 from tessel.trees import sights, tree
+from tessel.worker.files._counts import count_names
 from tessel.worker.files.exempt import with_parents
 
 _MAX_SPARE = 256
@@ -59,7 +60,7 @@ class Mirror:
     def is_empty(self) -> bool:
         """Whether it holds its folders and nothing else."""
         try:
-            count = sum(len(os.listdir(self.root + folder)) for folder in self.folders)
+            count = sum(count_names(self.root + folder) for folder in self.folders)
         except OSError:
             return False
         return count == len(self.folders) - 1
