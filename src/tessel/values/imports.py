@@ -25,6 +25,7 @@ from tessel.values.modules import is_user_file, is_user_module
 #: For each module's name, its file's path and contents. A package without code has no contents.
 ModuleFiles = dict[str, tuple[str, bytes]]
 
+BY_NAME = {"import_module", "__import__"}  #: Code with these words may import any module.
 _MAX_FILES, _MAX_DEPTH = 1000, 4
 _missing: set[str] = set()
 

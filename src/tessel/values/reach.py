@@ -85,7 +85,6 @@ _ANY_GLOBAL = {"globals", "eval", "exec"}
 _ANY_NAMESPACE = {"__globals__", "f_globals"}
 _ANY_ATTRIBUTE = {"getattr", "hasattr", "vars", "dir", "__dict__", "attrgetter", "getmembers"}
 _ANY_ANNOTATION = {"signature", "get_type_hints", "get_annotations", ANNOTATIONS}
-_ANY_MODULE = {"import_module", "__import__"}
 #: Code that may build objects of any class from a file.
 _ANY_CLASS = {"pickle", "cloudpickle", "dill", "joblib", "shelve", "read_pickle", "allow_pickle"}
 _ANY_CLASS |= {"weights_only"}
@@ -225,7 +224,7 @@ class Reach:
                     self._imported.add(module.__name__)
                 else:
                     self.libraries.add(module.__name__)
-        if _ANY_MODULE & summary.words:
+        if imports.BY_NAME & summary.words:
             self._add_files(imports.unloaded_files())
             for module in imports.loaded_modules():
                 if module.__name__ != "__main__":

@@ -4,19 +4,22 @@ A library may still ask for one, by a formula, an annotation, a pickle or a dott
 is told their names, so that such a use is `Unfit`, and never passes for the task's own error.
 """
 
+import os
 import re
 import sys
+import traceback
 from collections.abc import Container
 from types import CodeType, FrameType, ModuleType
 from typing import Any
 
 from tessel.values import errors, imports, singletons
 from tessel.values.catalog import catalog
-from tessel.values.modules import is_tessel_file
+from tessel.values.modules import is_tessel_file, is_user_file
 from tessel.values.places import Stranded
 
 #: By module and name. For a library's module or class, it says where a worker has its own.
 Table = dict[str, dict[str, singletons.Name | None]]
+_FOLDERS = "sys.path"  # In place of a module: its names are the user's folders on that path.
 _CLASS_BUILDERS = "collections", "dataclasses"  # What they compile names no global.
 
 running: Table = {}  #: That of the task that is running.
@@ -25,7 +28,8 @@ _filled: list[tuple[dict[str, Any], str]] = []
 
 def table(reached: Container[tuple[str | None, str]]) -> Table:
     """In the script, list all but the places that a task reaches."""
-    found: Table = {}
+    own = (entry for entry in sys.path if is_user_file(os.path.abspath(f"{entry or '.'}/_.py")))
+    found: Table = {_FOLDERS: dict.fromkeys(own)}
     for module in imports.loaded_modules():
         key = catalog.keys.get(id(catalog.module_namespace(module)))
         found[module.__name__] = {
@@ -48,6 +52,22 @@ class Finder(imports.Finder):
                 " script, and name it in the task's code"
             )
         return super().find_spec(name, path, target)
+
+
+class LastFinder:
+    """It comes after all others. A module that they lack may be in a folder of the user's."""
+
+    def find_spec(self, name: str, path: Any, target: Any = None) -> None:
+        frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
+        importer = next((f.f_code for f in frames if "importlib" not in f.f_code.co_filename), None)
+        if path is None and importer and is_user_file(importer.co_filename):
+            folders = running.get(_FOLDERS, ()) if imports.BY_NAME & {*importer.co_names} else ()
+            for stem in (os.path.join(folder, name) for folder in folders):
+                if os.path.isfile(f"{stem}.py") or os.path.isdir(stem):
+                    raise errors.unsent(
+                        f"the task imports your module `{name}`, which was not sent. Put it beside"
+                        " the script, or import it there, before the task's first call"
+                    )
 
 
 def before_missing(names: dict[str, Any], name: str, reader: FrameType) -> None:
