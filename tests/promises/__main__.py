@@ -83,6 +83,7 @@ def parse():
     add("--tours", action="store_true", help="ensembles, whose members are stepped on the nodes")
     add("--ahead", action="store_true", help="loops that wait, with run-ahead")
     add("--twins", action="store_true", help="tasks write no log, and so can get twins")
+    add("--remakes", action="store_true", help="tasks are repeatable and silent, so can be remade")
     add("--local", action="store_true", help="first copies go with their nodes; no other disk does")
     add("--heads", type=int, choices=(1, 3), default=3, help="1: SQLite. 3: etcd and TLS")
     add("--nodes", type=int, default=6, help="at least 3")
@@ -113,6 +114,8 @@ def run_load(given, history, cluster, testbed=None):
         load.fixed["members"], load.windows = 4, WINDOWS[-2:]
     if given.ahead or given.twins:
         load.fixed["nonces"] = "dated"
+    if given.remakes:
+        load.fixed["nonces"] = "unlogged"
     if given.ahead:
         load.fixed["loops"] = 8
         load.env["TESSEL_AHEAD"] = "1"

@@ -30,6 +30,8 @@ class JobHistory:
         for event in events:
             self.of[event["kind"]].append(event)
         [self.plan] = self.of["job"]
+        self.has_nonces = self.plan["nonces"] in ("random", "dated")
+        self.is_logged = self.plan["nonces"] != "unlogged"
         self.ended = {end["run"]: end for end in self.of["ended"]}
         printed = (printed_attempts(end["stdout"], end["time"]) for end in self.ended.values())
         self.of["attempt"] += {(e["run"], e["mark"]): e for run in printed for e in run}.values()
@@ -54,7 +56,7 @@ class JobHistory:
                 yield label, {number: held[number] for number in live}
 
     def comparable(self, text):
-        return without_nonces(text) if self.plan["nonces"] != "fixed" else text
+        return without_nonces(text) if self.has_nonces else text
 
     def trace(self, before=math.inf):
         """Return the attempts behind all that runs have shown: marks by call, and strays."""
@@ -72,7 +74,7 @@ class JobHistory:
                     marks.add(mark)
                     if mark in logged:
                         shown.append(str(logged[mark]["inputs"]))
-                    else:
+                    elif self.is_logged:
                         untraced.append(mark)
         return visible, untraced
 
@@ -190,10 +192,11 @@ def no_rerun(job):
     if (revoked := _revoked(job)) and not job.untraced and not any(_stale(job, job.attempts)):
         yield f"{revoked} done tasks were revoked, and no attempt had read anything stale"
     done = Counter(task for _, task in _standing(job))
-    done.update(task for batch in job.batches for task in batch["redone"])
+    if job.is_logged:  # Otherwise a value whose nodes are away may be made again meanwhile.
+        done.update(task for batch in job.batches for task in batch["redone"])
     if twice := sorted(task for task, count in done.items() if count > 1):
         yield f"the ledger has {len(twice)} tasks done twice: {twice[:10]}"
-    if job.plan["nonces"] != "fixed":
+    if job.has_nonces:
         seen = {mark for marks in job.visible.values() for mark in marks}
         done_in = {_call(one): one["run"] for one in job.attempts if one["mark"] in seen}
         for one in job.attempts:
@@ -328,7 +331,7 @@ def _was_adopted(job, attempt):
     """It counted, though it was still running when its run ended."""
     end = job.ended.get(attempt["run"])
     outlived = end and attempt["time"] + attempt.get("seconds", 0) > end["time"]
-    is_known = job.plan["nonces"] != "fixed"
+    is_known = job.has_nonces
     return bool(outlived and is_known and attempt["mark"] in job.visible.get(_call(attempt), ()))
 
 
@@ -337,6 +340,7 @@ def _count(job):
     return {
         "calls that ran ahead, in last runs": sum(r.get("ahead: adopted", 0) for r in reports),
         "attempts adopted": sum(_was_adopted(job, one) for one in job.attempts),
+        "tasks made again": sum(len(batch["redone"]) for batch in job.batches),
         "tasks revoked": _revoked(job),
         "glimpses": len(job.of["glimpse"]),
         "results seen early": len(_results(p for one in job.of["glimpse"] for p in one["files"])),

@@ -6,6 +6,7 @@ read, so the whole ancestry of anything that a script sees can be traced.
 
 A task that writes a log cannot run ahead of its call. So with *dated* nonces, which hold the run
 and the time, attempts print their events instead. Those that are discarded then leave no trace.
+An *unlogged* job has neither nonces nor events, so that a task can be made again just as it was.
 
 Settings come from the environment, because an argument that changed would stop a resume.
 """
@@ -61,7 +62,7 @@ def attempt(call, inputs, seconds=0):
     mark = f"{call}:{truth}~{_nonce(truth)}"
     if setting("NONCES") == "dated":
         print("attempt", mark, json.dumps([seconds, inputs]))
-    else:
+    elif setting("NONCES") != "unlogged":
         note("attempt", mark=mark, inputs=inputs, seconds=seconds)
     if not setting("HISTORY"):
         print("task", mark, *inputs)
