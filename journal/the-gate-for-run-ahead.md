@@ -8,24 +8,36 @@ wait. The prototype's gate was a script with its own pool, cache of oracles and 
 drift from the rules of the ordinary run. It pays for an oracle's run each time.
 
 *Hazards* are loops written so that a scout guesses wrong, or an attempt runs before something that it depends on. They aim at files,
-sockets, System V objects and processes of their own. The one in which a task reads the clock was left out: it fails, by design.
+sockets, System V objects and processes of their own. [A second author's](testing-the-jail.md) are most of them.
 
-## So far
+## The whole gate
 
-It has not been run whole. These ran on four shared cores, each case with one kind of forcing, on two states of the code.
+Each forcing has 1,750 table cases, 300 random programs and the first 31 hazards. They ran with 20 workers on 32 shared cores.
 
-| | Passed | Differed |
-| --- | --- | --- |
-| Table cases, `patient`, as the scouts first were | 338 | 3 |
-| Other table cases, half an hour later: 122 `patient`, 79 `hasty` and 75 `waits` | 276 | 0 |
-| Random programs, of 300 | 61 | 0 |
-| Hazards, `hasty` | 30 | 1 |
+| Forcing | Code | Passed | Differed | Calls adopted | Tests in which none was | Minutes |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hasty` | `2dca680b` | 2,081 | 0 | 42,707 | 367 | 8 |
+| `patient` | `2dca680b` | 2,080 | 1 | 48,173 | 366 | 11 |
+WAITS_ROW
+
+`waits` is the weakest: a spine that races the script seldom wins in a case of a few calls. And a forced scout has none of the policy, so
+the hazards also run `unforced`.
+
+The one difference was an older fault, which a pause of 0.5 s after the first call shows with no scout. A task wrote a file undeclared, and
+the next line declared it. That line learns to wait if its first look has waited for the writer. When the writer happened to be done, it learnt
+not to, and the second turn stopped the job. Adoption makes writers be done. Now a look also counts a writer that the script has not yet asked for.
+
+An earlier run of a third of the cases had found two more:
 
 | Difference | Cause |
 | --- | --- |
 | Three cases logged a warning twice | To find the loops, the script parsed its own file inside `catch_warnings`. That makes Python forget what it has shown. The first prototype met the same trap in its fork. |
 | A server got messages from calls that were never made | Their worker had [a connection from an earlier call](what-an-attempt-may-trust.md). |
 
-All four pass now. One more case ran out of time while other tests had its cores, and passed when run again.
+OTHER_RUNS
 
-The ordinary run has 13 of these tests: five hazards, one case in 400, and a random program.
+## What the gate cannot see
+
+It compares answers, so a loop that stays serial passes. [One that renames a fixed output](renames-that-do-not-wait.md) did, though no call of it was adopted.
+
+The ordinary run has a few of these tests: some hazards, one case in 400, and a random program.

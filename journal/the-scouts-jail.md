@@ -77,7 +77,7 @@ were then 43% of the script's time in `surge_program`. All in a session descend 
 
 ## Left open
 
-- Reading a file may set its time of access, and `inotify` tells of the read.
+- Reading another user's file may set its time of access, and `inotify` tells of any read.
 - A scout that crashes may leave a record with a program that collects core dumps.
 - Before Linux 6.12, Landlock cannot keep signals inside, so the filter refuses all, and a scout cannot stop its own programs.
   That was tested by making this kernel act as the older one. No older kernel was tried, and no ARM machine.

@@ -56,6 +56,6 @@ could have it, but would double the imports and the memory.
 ## Left open
 
 - A task that reads the clock gets a time before its call.
-- Reads of installed folders, `/etc` and `/var/lib` are never checked. If the script changes one in the loop, an attempt may have read the older content.
+- Reads of installed folders, `/etc` and `/var/lib` are never checked. The script's change there [dismisses all attempts](testing-the-jail.md), but a task's does not.
 - A run is killed before it has checked an attempt, and the resume takes that for its call. The mode of a file that the scout gave is then not compared.
 - A task that leaves a thread running, or starts a static program, is never adopted.

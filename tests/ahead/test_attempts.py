@@ -1,6 +1,8 @@
 """What a speculative attempt is given, and what it may not do. `test_gate` has the hazards."""
 
 import os
+import select
+import socket
 import textwrap
 
 import pytest
@@ -66,3 +68,56 @@ def test_a_call_that_is_never_made_writes_nothing_in_an_installed_folder(tmp_pat
     assert outcome.status == 0, str(outcome)
     assert outcome.report["ahead: attempts"] > 0
     assert sorted(os.listdir(folder)) == ["0", "3", "6", "9"]
+
+
+OUTLETS = {
+    "log": "write = open(NOTES, 'ab', buffering=0).write",
+    "socket": """
+        line = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        line.connect("\\0" + NOTES[-90:])
+        write = line.send
+        """,
+    "mapping": """
+        with open(NOTES, "r+b") as file:
+            map_file = ctypes.CDLL(None).mmap
+            map_file.restype = ctypes.c_void_p
+            start = map_file(None, ctypes.c_size_t(12), 3, 1, file.fileno(), ctypes.c_long(0))
+        def write(data):
+            ctypes.memmove(start + data[0], data, 1)
+        """,
+}
+
+
+@pytest.mark.parametrize("outlet", OUTLETS)
+def test_nor_does_it_use_what_a_library_has_opened_on_import(outlet, tmp_path):
+    source = """
+        import audit, time
+        from tessel import task
+        @task
+        def act(member):
+            audit.write(bytes([member]))
+            return member
+        @task
+        def score(member):
+            time.sleep(0.15)
+            return member
+        skip = set()
+        for member in range(9):
+            if member not in skip:
+                act(member)
+            if score(member) % 3 == 0:
+                skip.update([member + 1, member + 2])
+    """
+    (notes := tmp_path / "notes").write_bytes(bytes(12))
+    library = f"import ctypes, socket\nNOTES = {str(notes)!r}\n" + textwrap.dedent(OUTLETS[outlet])
+    write_files(tmp_path, {f"work/{SCRIPT}": source, "site-packages/audit.py": library})
+    settings = {"PYTHONPATH": str(tmp_path / "site-packages"), "TESSEL_SLOTS": "4"}
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as mailbox:
+        mailbox.bind("\0" + str(notes)[-90:])
+        outcome = EMBEDDED.run(tmp_path / "work", env=forced("hasty") | settings)
+        written = notes.read_bytes()
+        while select.select([mailbox], [], [], 0)[0]:
+            written += mailbox.recv(1)
+    assert outcome.status == 0, str(outcome)
+    assert outcome.report["ahead: attempts"] > 0
+    assert set(written) == {0, 3, 6}

@@ -83,7 +83,7 @@ void withhold_core_dumps(bool is_on) {
 
 int prlimit(pid_t process, enum __rlimit_resource kind, const struct rlimit *new, struct rlimit *old) {
     check_speculative_process(process);
-    bool is_withheld = kind == RLIMIT_CORE && speculator() && !(new && new->rlim_cur > new->rlim_max);
+    bool is_withheld = kind == RLIMIT_CORE && withheld_core_limit() && !(new && new->rlim_cur > new->rlim_max);
     struct rlimit wanted = new && is_withheld ? *new : (struct rlimit){0}, none = {0, wanted.rlim_max};
     long error = RAW(prlimit64, process, kind, new && is_withheld ? &none : new, old);
     if (error || !is_withheld)
