@@ -300,3 +300,18 @@ print(*count())
     with Command([TESSEL, *words], folder=study.folder) as command:
         assert (command.wait(), command.stdout) == (0, "0 1 2\n"), str(command)
         assert "the run is undone and starts again" in command.stderr
+
+
+def test_an_allocation_of_three_outlives_a_machine(study):
+    text = """
+jobs = [where(f"began{number}", "go") for number in range(3)]
+print(len({*tessel.sync(jobs), tessel.sync(where())}))
+"""
+    with study.start(text, "-N 3 -c 1") as command:
+        command.wait_for(lambda: len([*study.control.glob("began*")]) == 3, "three tasks")
+        [job] = queued()
+        run("scontrol", "update", "nodename=c3", "state=down", "reason=test")
+        command.wait_for(lambda: run("squeue", "-h", "-o%D") == "2", "Slurm to drop the machine")
+        study.reach("go")
+        assert command.wait() == 0, str(command)
+        assert command.stdout == "1\n" and queued("all") == [job]

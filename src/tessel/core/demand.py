@@ -17,7 +17,7 @@ from tessel.core.step import Outbox
 from tessel.core.tables import READY
 from tessel.core.walltimes import ASK_FOR_LONGER, Line
 from tessel.protocol.nodes import Recall
-from tessel.protocol.supply import Lease, Review, Wants
+from tessel.protocol.supply import Lease, Review, Wants, outlives_a_machine
 from tessel.protocol.wording import format_duration
 from tessel.protocol.work import Size
 
@@ -70,7 +70,7 @@ class Demand:
         for text in review.notices:
             self._outbox.notify(text)
         present = {lease.id: self._hosts_of(lease) for lease in review.leases}
-        working = [one.id for one in review.leases if len(present[one.id]) == len(one.nodes)]
+        working = [one.id for one in review.leases if self._works(one, len(present[one.id]))]
         kept = {name: stay for name, stay in self._stays.items() if name in present}
         self._stays = {name: _Stay(now, now) for name in working} | kept
         self._set_ends(review.leases, now)
@@ -99,6 +99,11 @@ class Demand:
             raise Halt(review.verdict)
         fit = [name for name in working if not self._stays[name].is_in_vain]
         return Wants(lacking, fit, [name for name, stay in self._stays.items() if stay.is_spare])
+
+    def _works(self, lease: Lease, present: int) -> bool:
+        size = len(lease.nodes)
+        has_most = lease.id in self._stays and outlives_a_machine(size) and 2 * present > size
+        return present == size or has_most
 
     def _hosts_of(self, lease: Lease) -> list[Host]:
         return [host for host in map(self._hosts.get, lease.nodes) if host and host.member.cores]

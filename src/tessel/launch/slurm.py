@@ -17,6 +17,8 @@ from tessel.net.cluster import HeadPlan
 from tessel.system.errors import ClusterError
 
 _START_SECONDS = 300.0
+#: srun's options by which the loss of one machine or task does not end the rest.
+OUTLIVING = "--no-kill", "--kill-on-bad-exit=0", "--wait=0"
 #: srun would take these as options that override `--whole`, or that it refuses beside ours.
 _NARROWING = (
     *("SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK"),
@@ -158,8 +160,7 @@ class SlurmLauncher(Launcher):
             *([f"--het-group={group}"] if group else ()),
             f"--nodelist={','.join(sorted(machines))}",
             *step_options(len(machines)),
-            # The loss of one machine or task must not end the rest.
-            *("--no-kill", "--kill-on-bad-exit=0", "--wait=0"),
+            *OUTLIVING,
             *processes.members_command(self.cluster, action),
         ]
 

@@ -6,6 +6,11 @@ That process sends a `Review` about once a second, and gets `Wants` in a `Reply`
 from tessel.protocol.framing import Message, Record
 
 
+def outlives_a_machine(nodes: int) -> bool:
+    """Whether an allocation of so many goes on while most are left. A smaller one is replaced."""
+    return nodes >= 3
+
+
 class Lease(Record):
     """An allocation that is running."""
 

@@ -3,6 +3,7 @@
 The master says what it wants; see `tessel.core.demand`. No answer depends on anything here.
 """
 
+import heapq
 import itertools
 import math
 import re
@@ -28,6 +29,10 @@ _UNHEARD_SECONDS = 1800.0  # As long as nodes keep the results of tasks that hav
 _COMPLETING_SECONDS = 60.0  # A dead machine can keep its job in that state for hours.
 _MOST_BARREN = 3
 _SUBMITTED_AT_ONCE = 8
+_TICKETS_A_ROUND = 32  # Each look at one goes to the shared file system's server.
+_ALLOCATIONS_A_SECOND = 64  # Each so many add a second between looks at the queue.
+#: A node whose allocation has ended runs beside the script, in 20 MB and seven threads.
+LOGIN_NODES = 128
 _RESUME = "Then run the script again to resume."
 _ENDED = re.compile("COMPLETED|CANCELLED|.*FAIL(ED)?|TIMEOUT|PREEMPTED|OUT_OF_MEMORY|DEADLINE")
 #: Reasons for pending that no wait will mend.
@@ -49,6 +54,7 @@ class Allocation:
     started_at: float | None = None
     ends_at: float = math.inf
     over_at: float | None = None  #: When it ended or was given up.
+    polled_at: float = -math.inf  #: When its ticket was last looked at.
     is_held: bool = False  #: Its batch script is running.
     is_warned: bool = False
     has_worked: bool = False
@@ -62,7 +68,10 @@ class Allocations:
         queue: Queue,
         tickets: Tickets,
         log: Callable[[str], None],
+        *,
+        is_on_login_machine: bool = True,
     ) -> None:
+        self._most_nodes = LOGIN_NODES if is_on_login_machine else math.inf
         self._cluster, self._supply, self._queue, self._log = cluster, supply, queue, log
         self._tickets = tickets
         self._all: dict[str, Allocation] = {}
@@ -72,6 +81,7 @@ class Allocations:
         self._proven: set[int] = set()  # Sizes of allocations that have worked.
         self._now = 0.0
         self._looked_at = self._changed_at = self._retry_at = -math.inf
+        self._is_stale = False  # The queue is known to have changed since that look.
         self._heard_at = math.inf
         self._setbacks = self._barren = 0
         self._notice_after = _NOTICE_SECONDS
@@ -85,15 +95,13 @@ class Allocations:
     def look(self, now: float) -> Review:
         """Find out what has become of the allocations, and return the news for the master."""
         self._now = now
-        for one in self._all.values():
+        for one in heapq.nsmallest(_TICKETS_A_ROUND, self._all.values(), lambda one: one.polled_at):
+            one.polled_at = now
             if one.is_held != (is_held := self._tickets.is_held(one.ticket)):
-                one.is_held, self._changed_at, self._looked_at = is_held, now, -math.inf
+                one.is_held, self._changed_at, self._is_stale = is_held, now, True
             self._heed_warning(one)
-        pause = min((now - self._changed_at) / _QUIET_OVER_LOOK, _LONGEST_LOOK_SECONDS)
-        if now - self._looked_at >= max(pause, _LOOK_SECONDS) and (
-            self._all or self._may_have_strays
-        ):
-            self._looked_at = now
+        if self._is_time_to_look() and (self._all or self._may_have_strays):
+            self._looked_at, self._is_stale = now, False
             try:
                 self._read(self._queue.entries())
             except ClusterError as error:
@@ -143,9 +151,21 @@ class Allocations:
         for size in sizes[:_SUBMITTED_AT_ONCE]:
             if now < self._retry_at or self._may_have_strays or size > self._room():
                 break
+            if self._all and self._count_nodes() + size > self._most_nodes:
+                self._notify_once(
+                    f"the job could use more nodes, and keeps to {LOGIN_NODES}, since each that is"
+                    " given back runs on this machine. For more, put this command in a batch job,"
+                    " or use `tessel up --slurm`"
+                )
+                break
             self._submit(size, is_free)
         if not wants.working:
             self._tell_of_wait()
+
+    def _is_time_to_look(self) -> bool:
+        pause = max((self._now - self._changed_at) / _QUIET_OVER_LOOK, _LOOK_SECONDS)
+        pause = max(0.0 if self._is_stale else pause, len(self._all) // _ALLOCATIONS_A_SECOND)
+        return self._now - self._looked_at >= min(pause, _LONGEST_LOOK_SECONDS)
 
     def _heed_warning(self, one: Allocation) -> None:
         if not one.is_warned and self._tickets.is_warned(one.ticket):
@@ -162,7 +182,10 @@ class Allocations:
         return [one for one in self._live() if one.started_at is None]
 
     def _room(self) -> int:
-        return self._supply.max_nodes - sum(len(one.nodes) for one in self._all.values())
+        return self._supply.max_nodes - self._count_nodes()
+
+    def _count_nodes(self) -> int:
+        return sum(len(one.nodes) for one in self._all.values())
 
     def _read(self, entries: dict[str, Entry]) -> None:
         now = self._now
@@ -271,7 +294,7 @@ class Allocations:
 
     def _give_back(self, one: Allocation, reason: str) -> None:
         """The next look cancels it, with any others."""
-        one.over_at, self._changed_at, self._looked_at = self._now, self._now, -math.inf
+        one.over_at, self._changed_at, self._is_stale = self._now, self._now, True
         self._log(f"job {one.id} is given back: {reason}")
 
     def _tell_of_wait(self) -> None:

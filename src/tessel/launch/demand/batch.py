@@ -1,5 +1,6 @@
 """What runs inside an allocation: its batch script, and a task on each machine."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -13,8 +14,10 @@ from tessel.launch.demand.tickets import Tickets
 from tessel.launch.processes import members_command
 from tessel.launch.supervisor import Members, on_warning
 from tessel.net.cluster import Cluster
+from tessel.protocol.supply import outlives_a_machine
 
-_LOOK_SECONDS = 1.0
+# Each look opens two files on the shared file system, so an older allocation looks less often.
+_LOOK_SECONDS, _LONGEST_LOOK_SECONDS, _AGE_OVER_LOOK = 1.0, 15.0, 60
 _SILENT_SECONDS = 600.0  # Several times the longest that the run can wait for Slurm.
 
 
@@ -24,7 +27,8 @@ def run_batch(cluster: Cluster, ticket: str, nodes: list[str]) -> None:
     on_warning(lambda: tickets.warn(ticket))
     tickets.hold(ticket)
     print(f"started on {socket.gethostname()}", flush=True)
-    last, heard_at = None, time.monotonic()
+    began = time.monotonic()
+    last, heard_at = None, began
     while (pulse := tickets.pulse()) is not None:
         if pulse != last:
             last, heard_at = pulse, time.monotonic()
@@ -33,7 +37,9 @@ def run_batch(cluster: Cluster, ticket: str, nodes: list[str]) -> None:
         if not tickets.is_valid(ticket) or (step and step.poll() is not None):
             return
         step = step or _start_step(cluster, ticket, nodes)
-        time.sleep(_LOOK_SECONDS)
+        pause = min((time.monotonic() - began) / _AGE_OVER_LOOK, _LONGEST_LOOK_SECONDS)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            step.wait(max(pause, _LOOK_SECONDS))
     print("the run has gone, so its allocations are given back", flush=True)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # Or scancel might end itself before the others.
     Queue(cluster).cancel()
@@ -55,7 +61,10 @@ def run_task(cluster: Cluster, ticket: str, nodes: list[str], run: Callable[[str
 
 
 def _start_step(cluster: Cluster, ticket: str, nodes: list[str]) -> "subprocess.Popen[bytes]":
-    """One task's end is that of all, so that the allocation is replaced whole."""
+    """In a small allocation, one task's end is that of all, so that it is replaced whole."""
+    ties = (
+        slurm.OUTLIVING if outlives_a_machine(len(nodes)) else ("--kill-on-bad-exit=1", "--wait=1")
+    )
     command = members_command(cluster, "task", ticket, *nodes)
-    words = ["srun", *slurm.step_options(len(nodes)), "--kill-on-bad-exit=1", "--wait=1", *command]
+    words = ["srun", *slurm.step_options(len(nodes)), *ties, *command]
     return subprocess.Popen(words, env=slurm.step_environment(), stdin=subprocess.DEVNULL)

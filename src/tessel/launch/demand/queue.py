@@ -14,6 +14,7 @@ import xxhash
 from tessel.launch.network import own_address
 from tessel.launch.processes import members_command
 from tessel.net.cluster import Cluster
+from tessel.protocol.supply import outlives_a_machine
 from tessel.protocol.wording import harmless
 from tessel.system.errors import ClusterError
 
@@ -52,8 +53,9 @@ class Queue:
         command = shlex.join(members_command(self._cluster, "batch", ticket, *nodes))
         script = f'#!/bin/sh\nexec {command} >>{log}-"$SLURM_JOB_ID".log 2>&1\n'
         ours = "--parsable", "--no-requeue", "--chdir=/", f"--job-name={self.name}"
+        sparing = ["--no-kill"] if outlives_a_machine(len(nodes)) else []
         # The last use of an option counts, unless a word of the user's ends the options.
-        words = "--output=/dev/null", *ours, *options, *ours, f"--nodes={len(nodes)}"
+        words = "--output=/dev/null", *ours, *options, *ours, *sparing, f"--nodes={len(nodes)}"
         said = _run("sbatch", *words, given=script)
         if not (ids := re.findall(r"^(\d+)(?:;.*)?$", said, re.MULTILINE)):
             raise ClusterError(f"sbatch gave no job's number: {_in_one_line(said)[:200]}")

@@ -13,7 +13,7 @@ _OURS = {
     "array": ("a", "use --max-nodes for more nodes"),
     "clusters": ("M", "the nodes must share this machine's file system"),
     "wait": ("W", "`tessel run` waits for the job in any case"),
-    "no-kill": ("k", "an allocation that loses a machine is replaced"),
+    "no-kill": ("k", "Tessel decides that by the allocation's size"),
     "requeue": ("", "an allocation that ends is replaced"),
     "wrap": ("", "Tessel writes the batch script"),
     "test-only": ("", "no node would ever start"),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Callable
 
@@ -28,7 +29,14 @@ _ANSWER_SECONDS = 3.0
 class Supplier:
     def __init__(self, cluster: Cluster, supply: Supply) -> None:
         self._cluster, self._queue, self._tickets = cluster, Queue(cluster), Tickets(cluster)
-        self._allocations = Allocations(cluster, supply, self._queue, self._tickets, self._log)
+        self._allocations = Allocations(
+            cluster,
+            supply,
+            self._queue,
+            self._tickets,
+            self._log,
+            is_on_login_machine="SLURM_JOB_ID" not in os.environ,
+        )
         self._master: Address | None = None
         self._next_round = 0.0
         cluster.log_file("slurm").parent.mkdir(mode=0o700, exist_ok=True)
