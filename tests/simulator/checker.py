@@ -10,12 +10,15 @@ from tessel.store.parts import checksum
 from tests.simulator.masters import KINDS
 from tests.simulator.program import LARGE_BYTES
 
+_SILENT_SECONDS, _RETURN_SECONDS = 2.0, 8.0  # A dead connection takes 6 s to be noticed.
+
 
 class Checker:
     def __init__(self, world):
         self._world = world
         self.destroyed = set()  # Extents of which faults have taken every copy.
         self.awaited = set()  # Extents that were being made again while no node in reach had them.
+        self._steady_since, self._inspected_at = {}, 0.0  # By node's process.
         self.edited = False
         self.live = {}  # Extents by number, as the ledger has them.
         self._by_pack = defaultdict(dict)
@@ -165,10 +168,8 @@ class Checker:
     def inspect(self, master):
         """Check the master's counters against the graph, now and then."""
         names, tickets = self._run.program.names, master.graph.tasks.ticket
-        for number in master.lineage.being_remade if master is self._run.master else ():
-            for each in master.graph.extents.with_bases(number):
-                if each in self.live and not master.copies.holders(each):
-                    self.awaited.add(self.live[each])
+        if master is self._run.master:
+            self._note_awaited(master)
         revived = master.lineage.revived if master is self._run.master else ()
         if any(names[tickets[task]] not in self._needed for task in revived):
             self._find_needed()
@@ -187,6 +188,23 @@ class Checker:
                 assert (state == WAITING) <= bool(missing) and (state == READY) <= (not missing)
                 ready += state == READY
         assert ready == graph.ready_count
+
+    def _note_awaited(self, master):
+        """A node is in reach once the world has left it and the master alone for a while."""
+        world, run, now = self._world, self._run, self._world.clock.now
+        if now > self._inspected_at + _SILENT_SECONDS:  # The master has been paused.
+            self._steady_since.clear()
+        self._inspected_at, nodes = now, world.nodes.values()
+        for node in nodes:
+            is_away = not node.alive or node.paused or world.is_cut(node, run)
+            if is_away or world.is_cut(run, node) or node not in self._steady_since:
+                self._steady_since[node] = now
+        for number in master.lineage.being_remade:
+            steady = [n.drive for n in nodes if now > self._steady_since[n] + _RETURN_SECONDS]
+            for each in filter(self.live.__contains__, master.graph.extents.with_bases(number)):
+                is_there = any(self._has(drive, self.live[each]) for drive in steady)
+                if not (is_there or master.copies.holders(each)):
+                    self.awaited.add(self.live[each])
 
     def _recorded(self, unit):
         for number, extent in enumerate(unit.extents, unit.first_extent):

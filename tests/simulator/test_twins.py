@@ -8,6 +8,8 @@ import pytest
 from tessel.core import reruns, twins
 from tessel.node.cores import Cores
 from tests.simulator.nodes import Workers
+from tests.simulator.program import Program
+from tests.simulator.test_adoption import call
 from tests.simulator.test_laggards import SLOW, cluster, waves
 from tests.simulator.world import World, simulate
 
@@ -133,7 +135,7 @@ def test_the_promises_hold_while_twins_race_among_other_faults(mode, monkeypatch
     monkeypatch.setattr(World, "play", play_with_a_slow_node)
     going_outside(monkeypatch, lambda name, node: name == "6" and node == "1")
     monkeypatch.setattr(twins, "_OVERDUE", 0.2)
-    monkeypatch.setattr(twins.Twins, "_points_at", lambda *_: True)
+    monkeypatch.setattr(twins.Twins, "_count_worth_twins", lambda *_: 99)
     monkeypatch.setattr(twins.Laggards, "are_few", lambda *_: True)
     monkeypatch.setattr(reruns.Reruns, "on_lost", lambda self, *_: setattr(self, "_until", 1e9))
     take_over, overbook = twins.Twins._take_over, Cores._overbook
@@ -144,3 +146,15 @@ def test_the_promises_hold_while_twins_race_among_other_faults(mode, monkeypatch
         for seed in range(10):
             simulate(seed, 4, FAULTS, bundled=mode == "bundled", coupled=mode == "coupled")
     assert won.call_count > 3 and (extra.call_count or mode == "bundled")
+
+
+def test_a_slow_nodes_chains_get_twins_though_no_core_is_free(cluster):
+    steps = []
+    for member in range(32):
+        first = 16 * member + 2
+        steps.append(call(f"{member}.0", 2, size=20))
+        steps += [call(f"{member}.{n}", 2, first + 2 * n - 2, size=20) for n in range(1, 8)]
+    story = begin_slowly(cluster(8, 2), Program(steps, 10**9, True))
+    story.at(12)
+    assert story.master.twins.won == 2 and len(story.starts_on(SLOW)) <= 3
+    assert story.finish() == 40

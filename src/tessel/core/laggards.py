@@ -64,8 +64,13 @@ class Laggards:
                 self._convict(host, unit, now)
 
     def on_overtaken(self, unit: Unit, now: float) -> None:
-        if unit.host and self.are_few([unit.host]):
-            self._convict(unit.host, unit, now)
+        """Its slots are free again, and would take new work at once, so it rests too."""
+        if (host := unit.host) and self.are_few([host]):
+            self._convict(host, unit, now)
+            if host.slow:
+                rest = _REST_GROWTH * (now - unit.sent_at)
+                host.benched_until = max(host.benched_until, now + rest)
+                self._roster.refresh(host, now)
 
     def has_kept_pace(self, host: Host, kind: int) -> bool:
         """Whether its latest unit with such a task was on time."""

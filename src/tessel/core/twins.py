@@ -1,4 +1,4 @@
-"""Running an overdue unit a second time, on an idle core of another machine.
+"""Running an overdue unit a second time, on another machine.
 
 Neither attempt can do anything that others could see. The first is *fenced* before its *twin* is
 sent, which its node refuses if it has been outside already (`node/fences.py`). The twin is fenced
@@ -35,6 +35,8 @@ _OVERDUE = 1.5  # In times of the longest that such a unit usually takes.
 _MOST_DOUBLINGS = 6
 _CROWD = 4  # One in so many of a node's slots.
 _LOOK_SECONDS_A_UNIT = 1e-4
+_BUSY_PAUSE = 10  # Times as long, while no core is free.
+_LONG_CHAIN = 3  # In times of its overdue link.
 _ASKS_A_LENGTH = 4
 
 
@@ -72,23 +74,22 @@ class Twins:
         for race in [race for race in set(self._races.values()) if not self._is_on(race)]:
             self._call_off(race)
         units, placement = self._underway.units, self._placement
-        if now < self._look_at or not (placement.idle and self._is_allowed):
+        if now < self._look_at or not self._is_allowed:
             return
-        self._look_at = now + _LOOK_SECONDS_A_UNIT * len(units)
         free = sum(host.open_cores - host.load for host in placement.idle) - self._graph.ready_count
-        if free <= 0:
-            return
+        self._look_at = now + _LOOK_SECONDS_A_UNIT * len(units) * (1 if free > 0 else _BUSY_PAUSE)
         self._ask_at = {number: at for number, at in self._ask_at.items() if number in units}
         overdue = self._find_overdue(now)
         if not self._laggards.are_few(overdue):  # Then the tasks are long, and not the nodes slow.
             overdue = {host: each for host, each in overdue.items() if host.slow}
         for host, patiences in overdue.items():
             due = {n: s for n, s in patiences.items() if now >= self._ask_at.get(n, 0.0)}
-            is_open = due and free > 0 and host not in self._asked
-            if is_open and self._points_at(host, patiences) and self._idle_apart_from(host):
+            if not due or host in self._asked or not self._apart_from(host):
+                continue
+            if most := self._count_worth_twins(host, patiences, free):
                 self._ask_at |= {n: now + seconds / _ASKS_A_LENGTH for n, seconds in due.items()}
                 self._asked.add(host)
-                self._outbox.send(host, Fence(due, free))
+                self._outbox.send(host, Fence(due, most))
                 free -= len(due)
 
     def on_fenced(self, host: Host, message: Fenced) -> None:
@@ -128,7 +129,7 @@ class Twins:
             return False
         if message.cause in (Cause.KILLED, Cause.FELLED, Cause.CRASHED):
             self._bar(race.first)
-        self._call_off(race, is_final=True)
+        self._call_off(race, is_final=message.cause is not Cause.RECALLED)
         if message.unit == race.twin.number or message.cause is not Cause.KILLED:
             return False
         self._commits.squash(race.first)  # It has met the fence, so nobody is to blame.
@@ -167,13 +168,23 @@ class Twins:
         doublings = min(self._losses[self._graph.tasks.kind[unit.tasks[0]]], _MOST_DOUBLINGS)
         return _OVERDUE * long * 2.0**doublings + LEAST_SECONDS
 
-    def _points_at(self, host: Host, overdue: Collection[int]) -> bool:
-        """Whether the node may be to blame. On one that has kept pace, a few are long tasks."""
+    def _count_worth_twins(self, host: Host, overdue: Collection[int], free: int) -> int:
+        """Twins take free cores, unless the node has kept pace and so these are just long tasks.
+
+        If it is clearly to blame, and holds up long chains, they go ahead of other work too.
+        """
         units, kinds = [self._underway.units[n] for n in overdue], self._graph.tasks.kind
         workers = sum(unit.chains or unit.pieces or 1 for unit in units)
-        if host.slow or workers >= max(2, host.share // _CROWD):
-            return True
-        return not any(self._laggards.has_kept_pace(host, kinds[unit.tasks[0]]) for unit in units)
+        is_to_blame = host.slow or workers >= max(2, host.share)
+        if is_to_blame and (free >= workers or any(map(self._holds_up_chain, units))):
+            return workers
+        has_kept_pace = any(self._laggards.has_kept_pace(host, kinds[u.tasks[0]]) for u in units)
+        is_excused = has_kept_pace and not host.slow and workers < max(2, host.share // _CROWD)
+        return 0 if is_excused else max(0, free)
+
+    def _holds_up_chain(self, unit: Unit) -> bool:
+        behind = self._dispatcher.ready.outlook.seconds_from(unit.tasks[0])
+        return behind > _LONG_CHAIN * self._laggards.expect_of_a_worker(unit)[0]
 
     def _may_race(self, unit: Unit) -> bool:
         if unit.crew or unit.team or unit.gpus or unit.width or unit.number in self._races:
@@ -184,9 +195,11 @@ class Twins:
         own = set(gather(self._graph.tasks.kind, unit.tasks))
         return all(samples[kind] and kinds[kind].digest not in self._barred for kind in own)
 
-    def _idle_apart_from(self, host: Host) -> dict[Host, None]:
-        machine = host.member.machine
-        return {each: None for each in self._placement.idle if each.member.machine != machine}
+    def _apart_from(self, host: Host) -> list[Host]:
+        others = (
+            each for each in self._placement.usable if each.open_cores and not each.is_in_team
+        )
+        return [each for each in others if each.member.machine != host.member.machine]
 
     def _start(self, first: Unit, now: float) -> bool:
         graph, dispatcher, tasks = self._graph, self._dispatcher, first.tasks
@@ -198,8 +211,10 @@ class Twins:
             return False
         size, walltimes = graph.sizes[graph.tasks.kind[tasks[0]]], dispatcher.walltimes
         has_time = walltimes.test_for(tasks[0], now) if walltimes.apply else None
-        idle = filter(has_time, self._idle_apart_from(first.host))
-        hosts = {host: None for host in idle if host.member.size.holds(size)}
+        others = filter(has_time, self._apart_from(first.host))
+        able = [host for host in others if host.member.size.holds(size)]
+        hosts = {host: None for host in able if host in self._placement.idle}
+        hosts = hosts or dict.fromkeys(sorted(able, key=lambda h: h.load / h.open_cores)[:1])
         plan = dispatcher.describe(tasks[:], self._laggards.expect_of_a_worker(first)[1])
         plan.body.is_twin = True
         if not (hosts and all(v < 0 or graph.versions.extent[v] for v in plan.needed)):
