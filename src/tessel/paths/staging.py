@@ -89,6 +89,8 @@ class Staging:
 
     def ask(self, paths: dict[int, str], *, is_due: bool = False) -> None:
         """Have these versions of paths staged, unless they have been asked for already."""
+        if self._disk.is_private:
+            return
         new: defaultdict[bytes, list[int]] = defaultdict(list)
         for version, path in paths.items():
             if version not in self._asked and (folder := self._folder_for(path)):
@@ -103,7 +105,8 @@ class Staging:
         if content.items and (folder := self._asked.get(version)) and version not in self.written:
             path = f"{folder}/{version}"
             try:
-                content.extract(path)
+                with observer.paused():  # Nothing in a staging folder is logged.
+                    content.extract(path)
             except OSError:  # Publishing will meet the error itself if that lasts.
                 tree.remove(path)
                 return
@@ -111,6 +114,11 @@ class Staging:
             self.written[version] = StagedTree(staged)
             if version not in self._asked:  # Dropping takes no lock.
                 self.drop([version])
+
+    def enter_scout(self) -> None:
+        """What has been staged is the script's."""
+        for table in self._link.staged, self._asked, self.written:
+            table.clear()
 
     def is_asked(self, version: int) -> bool:
         return version in self._asked
@@ -139,6 +147,17 @@ class Staging:
                 unanswered.append(version)
         if unanswered:
             self._link.tell_in_turn(Stage({}, [], unanswered))
+
+    def plain_folder_for(self, path: str) -> str:
+        """Return one whose files are just like any made beside `path` now, with no list. Or ""."""
+        folder, stage = path.rpartition("/")[0] or "/", self._folder_for(path)
+        with suppress(OSError):
+            # Some file systems give a file its folder's group, whatever the folder's mode.
+            is_alike = stage and lstat(stage).st_gid == lstat(folder).st_gid
+            if is_alike and self._by_kind.get(kind := _kind_of(folder)) == stage:
+                has_list = kind[2] or inheritance.has_own_list(folder)
+                return "" if has_list else stage
+        return ""
 
     def _folder_for(self, path: str) -> str:
         """Return "" if there can be none."""
