@@ -1,6 +1,8 @@
 """With real workers, a twin overtakes a stuck task, and no outside effect comes twice."""
 
 import json
+import select
+import socket
 
 import pytest
 
@@ -32,10 +34,10 @@ class Job:
         self._testbed, self._gate = testbed, gate
         self.folder, self.rows = testbed.folder / "work", testbed.folder / "rows"
 
-    def start(self, text):
+    def start(self, text, **env):
         write_files(self.folder, {"script.py": COMMON + text})
         runner = Runner((*TESSEL, "run", "--cluster", str(self._testbed.cluster)))
-        return runner.start(self.folder, args=[self.rows, self._gate])
+        return runner.start(self.folder, args=[self.rows, self._gate], env=env)
 
     def busy_cores(self):
         nodes = json.loads(self._testbed.command("status", "--json").stdout)["nodes"]
@@ -96,3 +98,31 @@ def test_both_attempts_end_before_an_effect_and_a_third_has_it(job, gate):
         outcome = run.finish()
     assert outcome.status == 0 and job.rows.read_text() == "0\n"
     assert "twice" not in outcome.stderr
+
+
+THROUGH_A_DOOR = """
+import reporter
+
+@tessel.task(cores=2, stateless=True)
+def model(member):
+    time.sleep(1)
+    os.write(reporter.LINE, b"%d" % member)
+    time.sleep(0 if member else 8)
+
+tessel.sync([model(member) for member in range(3)])
+"""
+
+
+def test_a_connection_from_an_import_keeps_a_task_from_getting_a_twin(job, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = server.getsockname()
+        text = f"import os, socket\nos.dup2(socket.create_connection({address}).detach(), 77)\n"
+        library = tmp_path / "site-packages"
+        write_files(library, {"reporter.py": text + "LINE = 77\n"})
+        with job.start(THROUGH_A_DOOR, PYTHONPATH=str(library)) as run:
+            assert (outcome := run.finish()).status == 0, outcome.stderr
+        heard = b""
+        while select.select([server], [], [], 0)[0]:
+            with server.accept()[0] as line:
+                heard += line.recv(100)
+    assert sorted(heard) == list(b"012")

@@ -57,3 +57,19 @@ def test_a_process_with_no_table_cannot_be_fenced():
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as other:
         assert not fences.put_up(other.pid)
     assert not fences.put_up(other.pid)
+
+
+@pytest.mark.parametrize(
+    ("opening", "is_door"),
+    [
+        ("socket.socket()", True),
+        ("open('log', 'a')", True),
+        ("open(sys.executable, 'rb'), open(os.devnull, 'w'), os.pipe()", False),
+        ("__import__('numpy')", False),
+    ],
+)
+def test_what_imports_leave_open_is_noticed(opening, is_door, tmp_path):
+    lines = "import os, socket, sys", "from tessel.worker import doors", "with doors.noting():"
+    text = "\n".join([*lines, f"    kept = {opening}", "print(doors.are_open)"])
+    said = subprocess.check_output([sys.executable, "-c", text], cwd=tmp_path, text=True)
+    assert said == f"{is_door}\n"

@@ -154,6 +154,7 @@ def test_a_slow_nodes_chains_get_twins_though_no_core_is_free(cluster):
         first = 16 * member + 2
         steps.append(call(f"{member}.0", 2, size=20))
         steps += [call(f"{member}.{n}", 2, first + 2 * n - 2, size=20) for n in range(1, 8)]
+        steps += [("drop", version) for version in range(first, first + 14, 2)]
     story = begin_slowly(cluster(8, 2), Program(steps, 10**9, True))
     story.at(12)
     assert story.master.twins.won == 2 and len(story.starts_on(SLOW)) <= 3

@@ -64,10 +64,10 @@ class Laggards:
                 self._convict(host, unit, now)
 
     def on_overtaken(self, unit: Unit, now: float) -> None:
-        """Its slots are free again, and would take new work at once, so it rests too."""
+        """Its slots are free again. If tasks wait, which it would take at once, it rests too."""
         if (host := unit.host) and self.are_few([host]):
             self._convict(host, unit, now)
-            if host.slow:
+            if host.slow and self._graph.ready_count:
                 rest = _REST_GROWTH * (now - unit.sent_at)
                 host.benched_until = max(host.benched_until, now + rest)
                 self._roster.refresh(host, now)

@@ -37,6 +37,7 @@ _CROWD = 4  # One in so many of a node's slots.
 _LOOK_SECONDS_A_UNIT = 1e-4
 _BUSY_PAUSE = 10  # Times as long, while no core is free.
 _LONG_CHAIN = 3  # In times of its overdue link.
+_LINKS_TO_LOOK = 16
 _ASKS_A_LENGTH = 4
 
 
@@ -183,7 +184,13 @@ class Twins:
         return 0 if is_excused else max(0, free)
 
     def _holds_up_chain(self, unit: Unit) -> bool:
-        behind = self._dispatcher.ready.outlook.seconds_from(unit.tasks[0])
+        tasks, task, behind = self._graph.tasks, unit.tasks[0], 0.0
+        estimates = self._dispatcher.estimates
+        for _ in range(_LINKS_TO_LOOK):
+            kind = tasks.kind[task]
+            behind += estimates.seconds[kind] * estimates.is_timed(kind)
+            if not (task := tasks.successor[task]):
+                break
         return behind > _LONG_CHAIN * self._laggards.expect_of_a_worker(unit)[0]
 
     def _may_race(self, unit: Unit) -> bool:
