@@ -10,6 +10,8 @@ from collections import deque
 from collections.abc import Callable
 
 TURN_SECONDS = 0.04
+_SWAMPED_SECONDS, _WARY_SECONDS = 1.0, 120.0
+_REST_OVER_ROUND, _LONGEST_ROUND_SECONDS = 1, 1.0
 
 
 class Inbox:
@@ -30,3 +32,25 @@ class Inbox:
 
     def lag(self, now: float) -> float:
         return now - self._waiting[0][0] if self._waiting else 0.0
+
+
+class Throttle:
+    """Spreads out the dispatch of a master that news has lately swamped.
+
+    A unit costs less to send than to take in. So a slow master that has caught up would fill every
+    slot at once, and fall further behind when those units end. Only rounds that leave work over are
+    followed by a rest, so a master that keeps up loses nothing by one late turn.
+    """
+
+    def __init__(self) -> None:
+        self._wary_until = self._rests_until = self._sent_at = 0.0
+
+    def allows(self, now: float, lag: float, *, was_cut_short: bool) -> bool:
+        """Call before each round. `was_cut_short` is of the one in the turn before."""
+        if lag > _SWAMPED_SECONDS:
+            self._wary_until = now + _WARY_SECONDS
+        if was_cut_short and now < self._wary_until:
+            spent = min(now - self._sent_at, _LONGEST_ROUND_SECONDS)
+            self._rests_until = now + _REST_OVER_ROUND * spent
+        self._sent_at = now
+        return now >= self._rests_until

@@ -15,6 +15,7 @@ from tessel.protocol.ahead import FAR
 from tessel.protocol.nodes import extra_cores
 
 LONG_SECONDS = 2.0  #: A function that has yet to be timed counts as long too.
+_MOST_TASKS = 1024
 _MOMENT_SECONDS = 3.0  # A lost task may first need a short one that was lost with it.
 
 
@@ -36,6 +37,8 @@ class Reruns:
         if now >= self._until or dispatcher.space.tight or dispatcher.tours.are_under_way:
             return
         ready = self._graph.ready_count
+        if ready > _MOST_TASKS:  # They go in bounded rounds, until only the last few are left.
+            return
         if not (ready and placement.open_cores < placement.load + ready <= 2 * placement.cores):
             return
         hosts = (host for host in placement.usable if host.open_cores and not host.is_in_team)

@@ -17,7 +17,6 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import cache
 from heapq import heappop, heappush
-from operator import itemgetter
 from os import lstat  # By name, because the one in `os` gets wrapped.
 from stat import S_ISDIR, S_ISREG
 from typing import NamedTuple
@@ -42,7 +41,6 @@ _ROOM_NS = 100 * _STEP_NS  # For the calls between two writes, where a clock sho
 _DOUBT_NS = 5 * _TICK_NS  # Of another machine's clock.
 # Offers are kept in blocks of versions. Further settled ones go into the timeline, for room.
 _BLOCK, _BLOCKS_KEPT = 512, 32
-_count_of = itemgetter(1)
 _divided: dict[range, int] = {}  # Into how many times, where another count would give other ones.
 
 
@@ -53,18 +51,19 @@ class _Timeline:
         self.tickets, self.times = array("q", [0]), array("q", [0])
         self._steps = array("q", [_STEP_NS])
         self._adding = threading.RLock()  # Any of the script's threads may write a file.
-        self._offers: dict[int, WrittenTimes] = {}  # By block of versions,
-        self._blocks: list[int] = []  # which are in this heap.
+        # By block of versions: each offer's version, time and count in turn. Millions may wait.
+        self._offers: dict[int, array[int]] = {}
+        self._blocks: list[int] = []  # A heap of those.
 
     def offer(self, times: WrittenTimes, settled: int) -> None:
         """Take the times at which tasks wrote. A later attempt's replace an earlier one's."""
         with self._adding:
             offers, blocks = self._offers, self._blocks
-            for version, offer in times.items():
+            for version, (when, count) in times.items():
                 if (block := version // _BLOCK) not in offers:
-                    offers[block] = {}
+                    offers[block] = array("q")
                     heappush(blocks, block)
-                offers[block][version] = offer
+                offers[block].fromlist([version, when, count])
             while len(blocks) > _BLOCKS_KEPT and (end := (blocks[0] + 1) * _BLOCK) <= settled:
                 self.accept(end - 1, 1)
 
@@ -72,18 +71,28 @@ class _Timeline:
         """Give out the offered times up to this version's, as far as the order allows."""
         with self._adding:
             while self._blocks and self._blocks[0] * _BLOCK <= ticket:
-                offers = self._offers[self._blocks[0]]
-                due = sorted(offers)
-                del due[bisect_right(due, ticket) :]
-                self._accept(due, list(map(offers.pop, due)), ranks)
-                if offers:
+                cells = self._offers[self._blocks[0]]
+                versions, times, counts = cells[::3], cells[1::3], cells[2::3]
+                if (last := max(versions)) <= ticket and self._are_overtaken(times, counts):
+                    self._extend(last, ranks, 0)
+                elif min(versions) <= ticket:
+                    offers = dict(zip(versions, zip(times, counts, strict=True), strict=True))
+                    due = sorted(offers)
+                    del due[bisect_right(due, ticket) :]
+                    self._accept(due, list(map(offers.pop, due)), ranks)
+                    cells[:] = array("q", [n for v, offer in offers.items() for n in (v, *offer)])
+                if last > ticket:
                     return
                 del self._offers[heappop(self._blocks)]
 
+    def _are_overtaken(self, times: Iterable[int], counts: Iterable[int]) -> bool:
+        """Whether an earlier task has written after all of these, and each needs only one time."""
+        return max(times) <= self.times[-1] and max(counts) <= 1
+
     def _accept(self, versions: list[int], offers: list[tuple[int, int]], ranks: int) -> None:
         """The loop runs for each file that a task writes, so what it calls does without `max`."""
-        if offers and max(offers)[0] <= self.times[-1] and max(map(_count_of, offers)) <= 1:
-            self._extend(versions[-1], ranks, 0)  # An earlier task has written after all of them.
+        if self._are_overtaken(*zip(*offers, strict=True)):
+            self._extend(versions[-1], ranks, 0)
             return
         for version, (when, count) in zip(versions, offers, strict=True):
             if not count:
