@@ -1,10 +1,11 @@
 """Time studies with real arithmetic on Tessel and on a hand-made process pool, in turn.
 
-Every run is a new process in a new folder, with start-up included, on the cores that this process
-may use. A run counts only if its last line, a digest, is the same as that of every other run.
+Every run is a new process in a new folder, with start-up included. A run counts only if its last
+line, a digest, is the same as that of every other run.
 """
 
 import argparse
+import functools
 import os
 import re
 import shutil
@@ -14,13 +15,17 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 from bench.clusters import BenchmarkFailed
 from bench.realistic.runs import ORACLE
 
 SCRIPTS = Path(__file__).with_name("scripts")
 #: Each study's size for six cores, on which the pool then takes about 25 s.
+#: The calibration's counts generations, and the others' count members.
 SIZES = {
     "cdo_chain": 18,
     "climlab_sweep": 6,
@@ -36,9 +41,15 @@ SIZES = {
 }
 READ_THE_ARCHIVE = {"cdo_chain", "xarray_lazy", "xarray_pipeline"}
 WAYS = "oracle", "pool", "dask", "old", "tessel", "stateless"
-CORES = len(os.sched_getaffinity(0))
+CORES = sorted(os.sched_getaffinity(0))
 _ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 _TIMEOUT_SECONDS = 1800
+
+
+class Run(NamedTuple):
+    way: str
+    seconds: float
+    digest: str
 
 
 def main() -> int:
@@ -49,16 +60,18 @@ def main() -> int:
         parser.error(f"there is no such study. They are {', '.join(SIZES)}")
     if "old" in given.ways and not given.old:
         parser.error("the way `old` needs --old")
-    sizes = {name: _size_of(name, given.scale) for name in names}
+    if not 0 < given.cores <= len(CORES):
+        parser.error(f"--cores must be from 1 to {len(CORES)}")
+    sizes = {name: max(2, round(SIZES[name] * given.scale * given.cores / 6)) for name in names}
     ratios, failures = defaultdict(list), 0
     with tempfile.TemporaryDirectory(prefix="tessel-studies-") as folder:
         if not (inputs := given.inputs or Path(folder, "inputs")).exists():
             _prepare(inputs, sizes, given.seed)
-        for name, size in sizes.items() if given.repeats else ():
+        for name, turns in _take_turns(sizes, inputs, given) if given.repeats else ():
             try:
-                seconds, digest = _time_in_turn(name, size, inputs, given)
-            except BenchmarkFailed as error:
-                print(f"{name} {size}: FAILED: {error}", flush=True)
+                seconds, digest = _gather(turns)
+            except (BenchmarkFailed, subprocess.TimeoutExpired) as error:
+                print(f"{name} {sizes[name]}: FAILED: {error}", flush=True)
                 failures += 1
                 continue
             first, cells = statistics.median(seconds[given.ways[0]]), []
@@ -66,15 +79,47 @@ def main() -> int:
                 ratios[way].append(statistics.median(times) / first)
                 each = " ".join(f"{one:.1f}" for one in times)
                 cells.append(f"{way} {each} ({ratios[way][-1]:.2f})")
-            print(f"{name} {size}, {digest}: {'; '.join(cells)}", flush=True)
+            print(f"{name} {sizes[name]}, {digest}: {'; '.join(cells)}", flush=True)
     means = (f"{way} {statistics.geometric_mean(each):.2f}" for way, each in ratios.items())
-    print(f"geometric means on {CORES} cores: {'; '.join(means)}")
+    print(f"geometric means on {given.cores} cores: {'; '.join(means)}")
     return bool(failures)
 
 
-def _size_of(name: str, scale: float) -> int:
-    """The calibration's size counts generations, and the others' count members."""
-    return max(2, round(SIZES[name] * scale * CORES / 6))
+def _take_turns(
+    sizes: dict[str, int], inputs: Path, given: argparse.Namespace
+) -> Iterator[tuple[str, list[Future[list[Run]]]]]:
+    """A turn runs each way once, on one group of cores. The oracle gets any that are left over."""
+    width, count = given.cores, len(CORES) // given.cores
+    groups = [CORES[at * width : (at + 1) * width] for at in range(count)]
+    spare = [[core] for core in CORES[count * width :]]
+    ways = [way for way in given.ways if way != "oracle"]
+    with _pool_on(groups) as wide, _pool_on(spare or groups) as narrow:
+        turns = defaultdict(list)
+        for name, size in sizes.items():
+            run = functools.partial(_time_each, name, size, inputs, given)
+            for repeat in range(given.repeats if ways else 0):
+                first = repeat % len(ways)  # So that no way always comes last.
+                turns[name].append(wide.submit(run, ways[first:] + ways[:first]))
+            if "oracle" in given.ways:
+                turns[name].append((narrow if spare else wide).submit(run, ["oracle"]))
+        yield from turns.items()
+
+
+def _pool_on(groups: list[list[int]]) -> ThreadPoolExecutor:
+    """A thread's processes inherit its cores."""
+    free = iter(groups)
+    return ThreadPoolExecutor(len(groups), initializer=lambda: os.sched_setaffinity(0, next(free)))
+
+
+def _gather(turns: list[Future[list[Run]]]) -> tuple[dict[str, list[float]], str]:
+    """Return the seconds of each way's runs, and the digest that they all print."""
+    seconds, digests = defaultdict(list), {}
+    for run in (run for turn in turns for run in turn.result()):
+        seconds[run.way].append(run.seconds)
+        digests[run.digest] = run.way
+    if len(digests) > 1:
+        raise BenchmarkFailed(f"the digests differ: {digests}")
+    return seconds, next(iter(digests))
 
 
 def _prepare(inputs: Path, sizes: dict[str, int], seed: int) -> None:
@@ -93,29 +138,24 @@ def _prepare(inputs: Path, sizes: dict[str, int], seed: int) -> None:
     os.sync()  # Or the first runs would share the disk with that.
 
 
-def _time_in_turn(
-    name: str, size: int, inputs: Path, given: argparse.Namespace
-) -> tuple[dict[str, list[float]], str]:
-    """Return the seconds of each way's runs, and the digest that they all print."""
-    seconds, digests = defaultdict(list), {}
-    for repeat in range(given.repeats):
-        for way in (way for way in given.ways if way != "oracle" or not repeat):
-            with tempfile.TemporaryDirectory(prefix="tessel-study-") as folder:
-                work = Path(folder, "work")
-                shutil.copytree(inputs, work, ignore=shutil.ignore_patterns("archive"))
-                (work / "archive").symlink_to(inputs.absolute() / "archive")
-                command, variables = _set_up(name, way, work, given)
-                variables["TESSEL_HOME"] = f"{folder}/home"
-                arguments = [size, given.seed, *[way] * (way in ("pool", "dask"))]
-                began = time.perf_counter()
-                done = _run([*command, *arguments], work, variables)
-                seconds[way].append(time.perf_counter() - began)
-            digests[done.stdout.split()[-1]] = way
-            if len(digests) > 1:
-                raise BenchmarkFailed(f"the digests differ: {digests}")
-            if given.stderr:
-                print(done.stderr, end="", flush=True)
-    return seconds, next(iter(digests))
+def _time_each(
+    name: str, size: int, inputs: Path, given: argparse.Namespace, ways: list[str]
+) -> list[Run]:
+    runs = []
+    for way in ways:
+        with tempfile.TemporaryDirectory(prefix="tessel-study-") as folder:
+            work = Path(folder, "work")
+            shutil.copytree(inputs, work, ignore=shutil.ignore_patterns("archive"))
+            (work / "archive").symlink_to(inputs.absolute() / "archive")
+            command, variables = _set_up(name, way, work, given)
+            variables["TESSEL_HOME"] = f"{folder}/home"
+            arguments = [size, given.seed, *[way] * (way in ("pool", "dask"))]
+            began = time.perf_counter()
+            done = _run([*command, *arguments], work, variables)
+            runs.append(Run(way, time.perf_counter() - began, done.stdout.split()[-1]))
+        if given.stderr:
+            print(done.stderr, end="", flush=True)
+    return runs
 
 
 def _set_up(
@@ -165,6 +205,9 @@ def _parser() -> argparse.ArgumentParser:
         help="ratios are to the first. `oracle` runs line by line, and only once",
     )
     parser.add_argument("--old", type=Path, help="another `tessel` command, for the way `old`")
+    parser.add_argument(
+        "--cores", type=int, default=len(CORES), help="for each run; as many as fit run at once"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--scale", type=float, default=1.0, help="of the studies' sizes")
     parser.add_argument(
