@@ -12,11 +12,11 @@ import operator
 import os
 import sys
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from tessel.values import hooks, singletons, wrapped
+from tessel.values._guard import open_files
 from tessel.values.errors import CannotTravel
 
 Opener = Callable[..., Any]
@@ -92,13 +92,11 @@ def _removed_contents(path: str) -> set[bytes | None]:
         for place, name in shelved.items()
         if f"{path}/".startswith(f"{name}/")
     }
-    for descriptor in os.listdir("/proc/self/fd"):
-        with suppress(OSError):
-            target = os.readlink(link := f"/proc/self/fd/{descriptor}")
-            if target == path:
-                return set()
-            if target in places or target.endswith(f"{path} (deleted)"):
-                removed.append(Path(link))
+    for target, descriptor in open_files(0):
+        if target == path:
+            return set()
+        if target in places or target.endswith(f"{path} (deleted)"):
+            removed.append(Path(f"/proc/self/fd/{descriptor}"))
     return {
         link.read_bytes() if link.stat().st_size <= _MAX_CARRIED_BYTES else None for link in removed
     }

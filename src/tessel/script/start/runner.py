@@ -16,6 +16,7 @@ import tessel
 from tessel.client.options import RunOptions
 from tessel.script import engine
 from tessel.script.start import startup
+from tessel.system import hash_seed
 
 _OWN_FOLDER = os.path.dirname(tessel.__file__) + os.sep
 _PRELOADED = "TESSEL_PRELOADED"
@@ -25,7 +26,8 @@ def run(options: RunOptions, on_start: Callable[[], None] = lambda: None) -> NoR
     """The `tessel run` command."""
     if options.check:
         _preload_view()
-    startup.fix_hash_seed()
+    hash_seed.fix()
+    startup.before_first_line()
     file = os.path.abspath(options.script)
     try:
         data = options.script.read_bytes()
