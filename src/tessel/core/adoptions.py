@@ -12,6 +12,7 @@ import heapq
 import itertools
 import math
 from bisect import bisect_left
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -68,6 +69,8 @@ class Adoptions:
         outbox: Outbox,
     ) -> None:
         self.adopted = 0  #: Tasks.
+        #: Says whether a call waits for a scout's attempt, which must be its only other result.
+        self.awaits_attempt: Callable[[int], bool] = lambda task: False
         self._epoch, self._graph, self._dispatcher = epoch, graph, dispatcher
         self._commits, self._lineage, self._forwarding = commits, lineage, forwarding
         self._outbox = outbox
@@ -159,7 +162,7 @@ class Adoptions:
                 units = self._dispatcher.units.values()
                 holders = holders or {task: unit for unit in units for task in unit.tasks}
                 self._recall(case, sent, holders)
-            if any(state[task] >= SENT for task in tasks):
+            if any(state[task] >= SENT or self.awaits_attempt(task) for task in tasks):
                 self._decline(case)
                 continue
             for task in tasks:

@@ -75,6 +75,8 @@ class Intermediates:
         readers = [attempts.by_row[row] for row in rows if row in attempts.by_row]
         if len(readers) < len(rows) or len(rows) > _MOST_READERS:
             return
+        if not maker.is_provisional and any(each.is_provisional for each in readers):
+            return  # A resume would find the maker's record, and not theirs.
         if all(map(self._is_simple, [maker, *readers])) and all(map(self._may_lack, readers)):
             attempts.free(maker, version, readers)
 
