@@ -166,6 +166,8 @@ class Scout:
         error = random.choice("aikpg") if random.random() < self._habits.error_rate else ""
         if None in inputs or (error == "i" and inputs):
             if not (known and self._habits.error_rate):
+                self._send(script.Submit([(ahead.NO_KIND, 0, b"", [*filter(None, inputs)], 0)], []))
+                at.next_ticket += 1
                 return
             inputs = [random.choice(known) if not each or error == "i" else each for each in inputs]
         if files.READS in arguments and random.random() < 0.9:

@@ -66,7 +66,7 @@ class Intermediates:
     def _consider(self, maker: Attempt, version: int) -> None:
         graph, attempts = self._graph, self._attempts
         size, references = graph.versions.size[version], graph.versions.references[version]
-        if size < _LEAST_BYTES or references != 1 or version in maker.freed:
+        if size < _LEAST_BYTES or references != 1 or version in (*maker.freed, *maker.kept):
             return
         is_barred = graph.has_grounds or self._failures >= _MOST_FAILURES  # `--reuse` keeps more.
         if is_barred or self._pacing.disk_fullness < _LEAST_FULLNESS:
