@@ -7,6 +7,7 @@ calls. It stops at any error, and the general way in `tessel.paths.disk` then ta
 import ctypes
 import struct
 from os import fsencode
+from stat import S_IFREG
 from typing import NamedTuple
 
 from tessel.intercept.preload import loaded
@@ -32,12 +33,14 @@ class SmallFiles:
 
     def __init__(self, disk: Disk, staging: Staging) -> None:
         self._disk, self._staging, self._is_possible = disk, staging, _can_put()
+        self._mode = 0o666 & ~disk.umask  # The script may change that during the round.
         self._stages: dict[str, str] = {}  # By folder. Empty if it takes no files this way.
 
     def find(self, path: str, version: int, content: Tree) -> SmallFile | None:
         """Take a version for a path at which nothing should be. Return None unless it qualifies."""
         disk = self._disk
-        if not (self._is_possible and disk.is_plain_file(content) and disk.is_bare(path)):
+        is_plain = bool(content.items) and content.items[0][1] == S_IFREG | self._mode
+        if not (self._is_possible and is_plain and disk.is_bare(path)):
             return None
         if (stage := self._stages.get(folder := path.rpartition("/")[0])) is None:
             is_open = disk.takes_files(folder)
@@ -62,4 +65,4 @@ class SmallFiles:
             parts += head, fsencode(f"{draft}\0{path}\0"), content or b""
         true_times.watch_fields()
         times = (ctypes.c_int64 * len(files))()
-        return times[: _put(b"".join(parts), len(files), 0o666 & ~self._disk.umask, times)]
+        return times[: _put(b"".join(parts), len(files), self._mode, times)]
