@@ -67,6 +67,24 @@ LOOPS = {
         for member in range(MEMBERS):
             print(member, model(member))
         """,
+    "renames one output": """
+        for member in range(MEMBERS):
+            advance(member, np.zeros(2), "out")
+            os.rename("out", f"out{member}")
+        """,
+    "prints, and renames one output": """
+        for member in range(MEMBERS):
+            advance(member, state := np.zeros(2), "out")
+            print(state)
+            os.rename("out", f"out{member}")
+        """,
+    "renames between legs": """
+        for member in range(MEMBERS):
+            state = np.zeros(2)
+            for leg in range(3):
+                advance(member, state, "out", counts=leg == 2)
+                os.rename("out", f"out{member}.{leg}")
+        """,
     "draws before its call": """
         rng = np.random.default_rng(0)
         for member in range(MEMBERS):
@@ -98,6 +116,29 @@ LOOPS = {
         for member in range(MEMBERS):
             first = float(model(member, counts=False))
             print(model(member, first))
+        """,
+    "awaits its last call in the next turn": """
+        last = None
+        for member in range(MEMBERS):
+            first = float(model(member, counts=False))
+            print(last)
+            last = model(member, first)
+        """,
+    "collects in a comprehension, from the first turn": """
+        for member in range(WAITS, MEMBERS):
+            parts = [model(member, part) for part in range(2)]
+            print([float(part) for part in parts])
+        """,
+    "changes the process after its first wait": """
+        first, changed_turns = None, 0
+        for member in range(WAITS, 20):
+            changed_turns += "SEEN" in os.environ
+            if changed_turns == 2 and first is None:  # This lookout has become the spine.
+                meet(member, True)
+                time.sleep(999)
+            print(result := model(member, counts=member == WAITS))
+            first = result if member == WAITS else first
+            os.environ["SEEN"] = "1"
         """,
     "waits at every step": """
         for member in range(MEMBERS):
@@ -212,6 +253,10 @@ def test_relays_finish_turns_if_no_finisher_fits(run, loop):
 def test_a_script_that_never_waits_in_a_loop_has_no_scout(run):
     text = "print(tessel.sync([model(member, counts=False) for member in range(MEMBERS)]))"
     assert "ahead: scouts" not in run(text).report
+
+
+def test_no_advice_is_given_on_waits_that_scouts_make_harmless(run):
+    assert "each call" not in run(LOOPS["retries"], TESSEL_PROGRESS="off").stderr
 
 
 def test_with_the_switch_off_there_is_no_scout(run):

@@ -18,6 +18,7 @@ from tessel.protocol import ahead
 from tessel.script.ahead.ending import end_scout, trace
 from tessel.script.ahead.link import AheadLink, ScoutLink, Wait
 from tessel.script.start import handlers
+from tessel.usercode import advice
 from tessel.usercode.gating import turns
 from tessel.values import origin
 from tessel.values.software import installed_folders
@@ -66,6 +67,13 @@ class Guard:
             if self._forker:
                 self._forker.close()
 
+    def end_cell(self) -> None:
+        """Scouts go no further than their notebook cell, and the next is another's business."""
+        if self._is_in_scout():
+            end_scout("its cell is over")
+        if self.is_following:
+            self._tell("stop_following")
+
     def on_call(self, call: "Call", frame: FrameType) -> int:
         if self._installed_changes != (count := observer.installed_changes()):
             # Nothing checks what a task reads of installed software.
@@ -112,6 +120,7 @@ class Guard:
         try:
             result = deed()
             self.is_following = bool(self._forker and self._forker.script.is_following)
+            advice.has_scouts = self.is_following and bool(self._forker and self._forker.forks)
         except Exception as error:
             if self._forker and self._forker.is_in_scout:
                 end_scout(error)
@@ -143,5 +152,5 @@ class Guard:
 
     def _stop_listening(self) -> None:
         """The user's own fork must not speak on the script's line, whatever loops it goes on in."""
-        self._is_on = self.is_following = False
+        self._is_on = self.is_following = advice.has_scouts = False
         self._link.role = turns.listener = None

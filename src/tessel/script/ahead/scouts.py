@@ -102,12 +102,14 @@ class Finisher(_Scout):
 class Spine(_Scout):
     _is_new = True  # Its first wait is its parent's.
     _word = words.Word.LEFT
+    _lookouts = 8  # That it has yet to fork, if the script is in its first turn.
 
     def __init__(self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn) -> None:
         super().__init__(link, forker, known, scope)
         self._leaving: tuple[Turn, Catcher] | None = None
         self._barren = self._dry = self._unpaced = self._found = 0
         self._lane = Lane(known.slots)
+        self._has_turned = {number for number, it in known.stack.habits.items() if it.has_turned}
         self._habit = (self._free_turns() or [scope])[-1].loop.habit
         self._skipped: list[Turn] = []  # The stack at the last skip.
         self._calls: list[Call] = []  # Since then,
@@ -129,13 +131,15 @@ class Spine(_Scout):
     def on_wait(self, wait: Wait) -> Role | None:
         limit_computing()
         link, is_new, self._is_new = self._link, self._is_new, False
+        if is_new:
+            self._forker.runtime.leave_needless_wait()
         if self._leaving:  # A clean-up waits, or a bare `except` has caught it.
             self._leave(*self._leaving)
         self._follow(wait.frame)
         if dry := self._dry_turn():
             self._pass(dry, wait)
             return None
-        self._forker.runtime.is_pretending = False
+        self._forker.runtime.files.pretend(False)
         if not is_new:
             self._look_for_chain()
             if self._awaits_own:  # Even if it has ended, a finisher does the rest sooner.
@@ -194,7 +198,7 @@ class Spine(_Scout):
 
     def _note_call(self, call: Call) -> None:
         tainted, first = self._tainted, self._link.next_ticket
-        sources = [*call[3], *self._forker.runtime.updated_paths()]
+        sources = [*call[3], *self._forker.runtime.files.updated_paths()]
         taint = next((tainted[each] for each in sources if each in tainted), None)
         self._taint = taint if self._taint or not self._calls else None
         if taint:
@@ -235,6 +239,10 @@ class Spine(_Scout):
         """Fork a finisher if the turn needs one. Return its role in it."""
         free, self._unpaced = self._free_turns(), 0
         scope = next((t for t in free if t.loop.habit.goes_on and not t.is_owned), None)
+        if member := self._to_look_out_from(scope, free):
+            self._lookouts -= 1
+            lookout = self._forker.fork_finisher(member, looks_out=True)
+            return lookout if isinstance(lookout, Role) else None
         if not scope:
             return None
         lane, is_scripts = self._lane, self._scope is self._stack.root
@@ -253,6 +261,15 @@ class Spine(_Scout):
                 return finisher
         return None
 
+    def _to_look_out_from(self, scope: Turn | None, free: list[Turn]) -> Turn | None:
+        """Return the turn that a lookout is to finish, unless the script has finished one such."""
+        if not (self._lookouts and self._scope is self._stack.root and self._calls):
+            return None
+        members = (turn for turn in reversed(free) if turn.loop.habit.has_calls)
+        turn = scope or next(members, None)
+        is_new = turn and not turn.is_owned and turn.loop.habit.number not in self._has_turned
+        return turn if is_new else None
+
     def _skip(self, wait: Wait) -> None:
         """Somebody else has the rest of this turn, or it makes no more calls."""
         turns, known = self._stack.turns, self._known
@@ -269,7 +286,7 @@ class Spine(_Scout):
         awaited = wait.fetch.versions if wait.fetch else []
         made = range(dry.began[0], self._link.next_ticket)[-_MOST_REMEMBERED:]
         self._tainted |= dict.fromkeys([*made, *awaited], self._skipped)
-        if not self._forker.runtime.are_paths(awaited):
+        if not self._forker.runtime.files.are_paths(awaited):
             known.lacking.update(awaited)
         self._pass(dry, wait)
 
@@ -284,9 +301,10 @@ class Spine(_Scout):
         """Get past a wait with no true values, by an earlier turn's or by leaving this one."""
         link, habit, catcher = self._link, dry.loop.habit, catcher_of(dry, wait.frame)
         link.leave_calls()
-        self._dry, self._forker.runtime.is_pretending = self._dry + 1, True
+        self._dry += 1
+        self._forker.runtime.files.pretend(True)
         # A library gets a function's result, and may not know what to do with a made-up one.
-        carries = habit.rung is Rung.CARRY or habit.is_hidden or not catcher
+        carries = habit.rung is Rung.CARRY or habit.is_hidden or (not catcher and habit.has_calls)
         sample = self._known.sample_for(wait) if carries and self._dry < _MOST_DRY else None
         if sample is not None:
             if wait.fetch:
@@ -329,7 +347,7 @@ class Spine(_Scout):
         """The script will have dealt with that turn's files, and no finisher should copy them."""
         self._link.leave_calls()
         runtime = self._forker.runtime
-        paths = runtime.forget_paths(turn.began[0])
+        paths = runtime.files.forget_paths(turn.began[0])
         self._forker.roll_back_files(turn.began[1])
         for path in paths:
             self._tainted[path if runtime.exists(path) else f"missing {path}"] = self._skipped

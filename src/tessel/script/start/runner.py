@@ -16,6 +16,7 @@ import tessel
 from tessel.client.options import RunOptions
 from tessel.script import engine
 from tessel.script.start import startup
+from tessel.system import hash_seed
 
 _OWN_FOLDER = os.path.dirname(tessel.__file__) + os.sep
 _PRELOADED = "TESSEL_PRELOADED"
@@ -25,7 +26,8 @@ def run(options: RunOptions, on_start: Callable[[], None] = lambda: None) -> NoR
     """The `tessel run` command."""
     if options.check:
         _preload_view()
-    startup.fix_hash_seed()
+    hash_seed.fix()
+    startup.before_first_line()
     file = os.path.abspath(options.script)
     try:
         data = options.script.read_bytes()
@@ -112,13 +114,15 @@ def run_to_the_end(execute: Callable[[], None]) -> NoReturn:
     if is_stranded:
         stranded.exit_with(status)
 
-    from tessel.script.start import teardown
+    from tessel.script.start import last_collections, teardown
 
     if os.getpid() == process and isinstance(error, KeyboardInterrupt):
         from tessel.script.start import half_written
 
         with suppress(KeyboardInterrupt), half_written.put_back():
             _run_exit_handlers()
+    if os.getpid() == process:
+        last_collections.skip_if_idle()
     teardown.arrange()
     sys.exit(status)
 
