@@ -66,7 +66,7 @@ class Intermediates:
     def _consider(self, maker: Attempt, version: int) -> None:
         graph, attempts = self._graph, self._attempts
         size, references = graph.versions.size[version], graph.versions.references[version]
-        if size < _LEAST_BYTES or references != 1 or version in maker.freed:
+        if size < _LEAST_BYTES or references != 1 or version in (*maker.freed, *maker.kept):
             return
         is_barred = graph.has_grounds or self._failures >= _MOST_FAILURES  # `--reuse` keeps more.
         if is_barred or self._pacing.disk_fullness < _LEAST_FULLNESS:
@@ -75,6 +75,8 @@ class Intermediates:
         readers = [attempts.by_row[row] for row in rows if row in attempts.by_row]
         if len(readers) < len(rows) or len(rows) > _MOST_READERS:
             return
+        if not maker.is_provisional and any(each.is_provisional for each in readers):
+            return  # A resume would find the maker's record, and not theirs.
         if all(map(self._is_simple, [maker, *readers])) and all(map(self._may_lack, readers)):
             attempts.free(maker, version, readers)
 
