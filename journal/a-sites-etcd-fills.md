@@ -16,3 +16,17 @@ The first test had a quota of 32 MiB, and met it with under 91% in use: large va
 A discard frees room only after the site's next compaction, and the message says so.
 
 **Tests.** `tests/cluster/test_site_room.py`, on etcd 3.4.23.
+
+## Would smaller ledgers fit?
+
+We had hoped that legs would shrink them. An ensemble with histories, in tours on 128 slots, took 40 bytes a task once folded, and 63 before. That is 3.6 GB for the thirty jobs.
+
+| Compressed by itself | Bytes a task |
+| --- | --- |
+| Stored versions, 1.4 a task, each with a checksum | 14.9 |
+| Fingerprints | 8.7 |
+| Extents | 7.3 |
+| Numbers of tasks and versions | 7.1 |
+
+Fingerprints and checksums are random, and take 19 bytes: 1.7 GB, which is 80% of the default quota by itself. Writing the rest as differences might reach 27. That needs a new stored format, and would
+still not fit, so it was not built. Such a site needs a quota of 8 GiB, or Tessel's own etcd.

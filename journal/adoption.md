@@ -90,3 +90,22 @@ The freeing of synced values was switched off for those seeds.
 - Lanes of crews, bundles' pieces that had been handed over together and not recorded, and done tasks that lineage was
   running again.
 - Everything on an embedded cluster, whose nodes end with the script.
+
+## Passing on to a later run, again
+
+Adoption by a later run [was taken out](bugs/tasks-beside-the-next-run.md), since old tasks ran beside the new script's lines. A killed script then cost a wave: 61 to 65 s for tasks of 30.
+
+| Option | Verdict |
+| --- | --- |
+| Stop old tasks with a signal, and wake each when its call recurs | It would still have to know what a task has done, and the slots would idle while the script replays. |
+| Have the script check their undeclared reads, as for a skipped call | A resumed script usually writes those files again, so most would be found stale, and only at their end. |
+| **Keep only those that have used no undeclared file and have not been outside, and [fence](twins.md) them** | Chosen. They can neither see the new script nor be seen by it. |
+
+The calls must have the same numbers in both runs, which holds unless an earlier line's calls were edited. So nothing is renumbered, which was a third of the old code.
+
+A declared namelist that the script writes again has a new time, which at first spoiled the match. Times now count as they do for a skipped call.
+
+**The cost.** A task that first uses an undeclared file, or goes outside, late in its run is given up only then. It ends later than if it had started again at once, by the time that it had left.
+Tasks under 2 s are not passed on. After `kill -9`, kept tasks hold their cores until another job wants them, as after a lost machine.
+
+The simulator with run-ahead found that an old attempt and a scout's could both stand for one call. The scout's now has the call.

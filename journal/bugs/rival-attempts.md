@@ -5,7 +5,7 @@
   That attempt found half a table, finished first, and counted. The first was killed, so the table stayed short.
 - **Cause.** A function was raced unless an earlier call had been seen to have outside effects. That is a guess: caches,
   compiled code and the overdue call's own effects were not seen.
-- **Fix.** Racing is gone. No task starts twice without a fault. Slow nodes are still noticed and avoided.
+- **Fix.** Racing was taken out, until [twins](../twins.md) could fence both attempts. Slow nodes are still noticed and avoided.
 - **Test.** `tests/simulator/test_laggards.py`.
 - **Cost.** A sync waits for what a slow node has started, as in 0.2.0, for two rounds until the node is known to be slow.
   The figures in `journal/stragglers.md` were measured with racing.

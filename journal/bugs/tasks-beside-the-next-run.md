@@ -7,6 +7,7 @@
   line by line, come before those tasks, and what tasks use in place is not tracked.
 - **Fix.** A later run adopts nothing. A master whose script has gone stops its tasks, and nodes end what is left as the next
   run attaches. A script that was only paused or cut off still takes back its own.
+- **Since then,** tasks that are fenced are [passed on](../adoption.md#passing-on-to-a-later-run-again).
 - **Tests.** `tests/simulator/test_adoption.py`, `tests/promises/test_orphans.py`.
 - **Cost.** Tasks that were running when a script died start again, as in 0.2.0. If its master died too, they run until
   the next run reaches their nodes, which may be a moment after its first lines.

@@ -237,15 +237,18 @@ PRIVATE = """
             with open(rows, "a") as file:
                 file.write("row\\n")
         print(name, first, Path("setting").read_text() if name == "reads last" else "")
-        Path(history).write_text(Path(forcing).read_text())
+        is_dated = name == "reads a time"
+        Path(history).write_text(str(os.stat(forcing).st_mtime_ns if is_dated else Path(forcing).read_text()))
         return began
 
     Path("setting").write_text(Path(sys.argv[3]).read_text())
+    Path("forcing").write_text("forcing")
     started = time.time()
-    names = "private", "reads first", "reads last", "has an effect"
+    names = "private", "reads first", "reads last", "has an effect", "reads a time"
     began = tessel.sync([model(name, "forcing", f"{name}.out") for name in names])
     tessel.barrier()
     assert Path("private.out").stat().st_mtime >= Path("setting").stat().st_mtime
+    assert Path("reads a time.out").read_text() == str(os.stat("forcing").st_mtime_ns)
     print([name for name, when in zip(names, began) if when < started])
 """
 
@@ -253,11 +256,11 @@ PRIVATE = """
 @pytest.mark.parametrize("with_master", [False, True])
 def test_the_next_run_takes_over_only_what_cannot_have_met_it(testbed, gate, with_master):
     folder, rows, source = (testbed.folder / name for name in ("work", "rows", "source"))
-    write_files(folder, {"script.py": PRIVATE, "forcing": "forcing"})
+    write_files(folder, {"script.py": PRIVATE})
     runner = Runner((*TESSEL, "run", "--cluster", str(testbed.cluster)))
     source.write_text("old")
     with runner.start(folder, args=[gate, rows, source]) as run:
-        run.wait_for(lambda: run.stderr.count("under way") == 4, "the tasks to start")
+        run.wait_for(lambda: run.stderr.count("under way") == 5, "the tasks to start")
         script = psutil.Process(run.pid)
         (master,) = (each for each in script.children() if "tessel.master" in each.cmdline())
         send([master, script] if with_master else [script], signal.SIGKILL)
@@ -267,6 +270,6 @@ def test_the_next_run_takes_over_only_what_cannot_have_met_it(testbed, gate, wit
         run.wait_for(lambda: "carrying on with" in run.stderr, "an adoption")
         gate.touch()
         outcome = run.finish()
-    lines = "private  ", "reads first new ", "reads last  new", "has an effect  ", "['private']"
-    assert outcome.stdout.splitlines() == [*lines], outcome.stderr
+    lines = "private  ", "reads first new ", "reads last  new", "has an effect  ", "reads a time  "
+    assert outcome.stdout.splitlines() == [*lines, "['private']"], outcome.stderr
     assert rows.read_text() == "row\n" and (folder / "private.out").read_text() == "forcing"

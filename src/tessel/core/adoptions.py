@@ -15,6 +15,7 @@ from bisect import bisect_left
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from functools import partial
 
 from tessel.core.attempts import Unit
 from tessel.core.columns import fill, gather
@@ -47,6 +48,7 @@ class _Case:
     tasks: list[int]  # Those that the script has called so far.
     parked: set[int] = field(default_factory=set)
     due: float = math.inf  # Set once it keeps a task from running.
+    has_other_times: bool = False
 
     @property
     def began(self) -> float:
@@ -213,7 +215,9 @@ class Adoptions:
         def checksum(version: int) -> int:
             return versions.checksum[version] if version > 0 else graph.blobs.checksum[-version]
 
-        if digest(plan.body.calls, graph.kinds, checksum) != case.offer.digest:
+        sum_up = partial(digest, plan.body.calls, graph.kinds, checksum)
+        case.has_other_times = sum_up() != case.offer.digest
+        if case.has_other_times and sum_up(is_loose=True) != case.offer.loose_digest:
             return _Verdict.DECLINE
         unstored = set(case.offer.unstored)
         # The script may have yet to drop them.
@@ -229,7 +233,7 @@ class Adoptions:
             self._note_inheritance(unit, now)
         self._commits.repeats.on_adopted(case.tasks)
         self.adopted += len(case.tasks)
-        self._outbox.send(case.host, Adopt(case.offer.id, unit.number))
+        self._outbox.send(case.host, Adopt(case.offer.id, unit.number, case.has_other_times))
 
     def _note_inheritance(self, unit: Unit, now: float) -> None:
         unit.sent_at = now  # So its files are dated after those that this run's script has written.

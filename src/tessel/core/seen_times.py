@@ -8,9 +8,7 @@ from typing import NamedTuple
 
 import xxhash
 
-from tessel.protocol.work import TIMES_FOUND
-
-_DIGITS = 8  # Of each digest.
+from tessel.protocol.endings import TIME_DIGITS, time_digests
 
 
 class SeenTimes(NamedTuple):
@@ -22,7 +20,8 @@ class SeenTimes(NamedTuple):
         then = dict(self.digests)
         pairs = ((new, then.get(at, new)) for at, new in now.digests)
         return now.order == self.order and all(
-            new[:_DIGITS] == old[:_DIGITS] or (not self.is_sure and new[_DIGITS:] == old[_DIGITS:])
+            new[:TIME_DIGITS] == old[:TIME_DIGITS]
+            or (not self.is_sure and new[TIME_DIGITS:] == old[TIME_DIGITS:])
             for new, old in pairs
         )
 
@@ -30,7 +29,4 @@ class SeenTimes(NamedTuple):
 def seen_by(arguments: bytes, inputs: list[int], *, is_sure: bool) -> SeenTimes:
     versions = [version for version in inputs if version > 0]
     order = sorted(range(len(versions)), key=versions.__getitem__)
-    found = TIMES_FOUND.search(arguments)
-    rows = (row.split(b":") for row in (found[2].split() if found else ()))
-    digests = tuple((int(at), digest) for at, digest, _ in rows if digest)
-    return SeenTimes(is_sure, xxhash.xxh32_intdigest(str(order).encode()), digests)
+    return SeenTimes(is_sure, xxhash.xxh32_intdigest(str(order).encode()), time_digests(arguments))

@@ -3,6 +3,7 @@
 from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 import msgspec
 
@@ -43,7 +44,7 @@ class Attempt:
         has_more = body.starts or body.given or body.remade or body.ahead
         return not (has_more or any(want.loan for want in self.run.inputs))
 
-    def offer(self, number: int, seconds: float, cores: int) -> Offer:
+    def offer(self, number: int, seconds: float, cores: int, *, is_passed_on: bool) -> Offer:
         body, own = msgspec.msgpack.decode(self.run.body, type=Body), set(self.places)
         calls, fingerprints = [body.calls[at] for at in self.places], array("Q")
         fingerprints.frombytes(self.run.fingerprints)
@@ -53,14 +54,16 @@ class Attempt:
         made = {v for call in calls for v in call.outputs}
         # A worker stores what a call that it does not reach would have read.
         made -= {v for at, call in enumerate(body.calls) if at not in own for v in call.inputs}
+        sum_up = partial(digest, calls, self.kinds, lambda version: checksums.get(version, 0))
         return Offer(
             number,
             self.epoch,
             [fingerprints[at] for at in self.places],
             [call.ticket for call in calls],
-            digest(calls, self.kinds, lambda version: checksums.get(version, 0)),
+            sum_up(),
             sorted(made.intersection(body.unstored)),
             self.run.floor,
             seconds,
             cores,
+            sum_up(is_loose=True) if is_passed_on else 0,
         )

@@ -72,6 +72,12 @@ class _Orphan:
     unit: int = 0  # Its adopter's number for it.
     was_private: bool = False  # It has ended as an orphan, and had done nothing outside.
     is_passed_on: bool = False
+    has_other_times: bool = False  # Than its adopter has for its inputs.
+
+    def is_voided_by(self, news: News) -> bool:
+        has_read_time = isinstance(news, Finished) and any(news.outcome.timed.values())
+        is_stale = self.has_other_times and has_read_time
+        return self.is_passed_on and (is_stale or not suits_any_run(news))
 
 
 def went_well(news: News) -> bool:
@@ -84,7 +90,7 @@ def suits_any_run(news: News) -> bool:
         return False
     outcome, tickets = news.outcome, set(news.outcome.reports)
     has_files = any(tag_of(size) for version, _, _, size, _ in outcome.stored if version in tickets)
-    return not (has_files or outcome.timed or outcome.rooted or outcome.is_doubtful)
+    return not (has_files or outcome.rooted or outcome.is_doubtful)
 
 
 class Orphans:
@@ -148,7 +154,12 @@ class Orphans:
     def offers(self) -> list[Offer]:
         now = self._cores.now
         return [
-            one.attempt.offer(one.id, now - one.began, one.running[2].cores if one.running else 0)
+            one.attempt.offer(
+                one.id,
+                now - one.began,
+                one.running[2].cores if one.running else 0,
+                is_passed_on=one.is_passed_on,
+            )
             for one in self._all.values()
         ]
 
@@ -168,6 +179,9 @@ class Orphans:
             self._heir.send(Returned(order.unit, Cause.RECALLED))
             return
         orphan.unit, self._adopted[order.unit] = order.unit, orphan
+        orphan.has_other_times = order.has_other_times
+        if any(map(orphan.is_voided_by, orphan.held)):
+            self._give_up(orphan)
         while orphan.held:
             self._deliver(orphan, self._unhold(orphan))
 
@@ -226,7 +240,7 @@ class Orphans:
         if not (isinstance(news, Finished) and news.outcome.continuing):
             self._vacate(orphan)
             orphan.was_private = isinstance(news, Finished) and news.was_private
-        is_void = orphan.is_passed_on and not suits_any_run(news)
+        is_void = orphan.is_voided_by(news)
         if orphan.unit and not is_void:
             self._deliver(orphan, news)
             return

@@ -10,6 +10,7 @@ from itertools import chain
 import msgspec
 import xxhash
 
+from tessel.protocol.endings import TIME_DIGITS, time_digests, without_times
 from tessel.protocol.framing import Message, Record
 from tessel.protocol.work import Call, Kind
 
@@ -28,6 +29,7 @@ class Offer(Record):
     floor: int  #: See `Report.floor`.
     seconds: float  #: Since it began.
     cores: int  #: 0 if it has ended.
+    loose_digest: int = 0  #: If it is passed on: without the times of files that its run wrote.
 
 
 class Adopt(Message):
@@ -35,6 +37,7 @@ class Adopt(Message):
 
     offer: int
     unit: int
+    has_other_times: bool = False  #: Then it is given up if it is sure to have read an input's.
 
 
 class Decline(Message):
@@ -49,7 +52,11 @@ class Lapsed(Message):
 
 
 def digest(
-    calls: list[Call], kinds: Mapping[int, Kind] | Sequence[Kind], checksum: Callable[[int], int]
+    calls: list[Call],
+    kinds: Mapping[int, Kind] | Sequence[Kind],
+    checksum: Callable[[int], int],
+    *,
+    is_loose: bool = False,
 ) -> int:
     """Sum up the calls' environment, limits, exact arguments and inputs, and the inputs' order.
 
@@ -63,5 +70,12 @@ def digest(
         read = [[places[v]] if v in places else checksum(v) for v in call.inputs]
         order = sorted(range(len(versions)), key=versions.__getitem__)
         terms = kind.environment, kind.cores, kind.memory, float(kind.timeout), kind.retries
-        total.update(msgspec.msgpack.encode((terms, call.count, call.arguments, read, order)))
+        arguments = _with_lasting_times(call.arguments) if is_loose else call.arguments
+        total.update(msgspec.msgpack.encode((terms, call.count, arguments, read, order)))
     return total.intdigest()
+
+
+def _with_lasting_times(arguments: bytes) -> object:
+    """As in `core.seen_times`, a file that each run writes anew may have any time."""
+    lasting = [(at, both[TIME_DIGITS:]) for at, both in time_digests(arguments)]
+    return without_times(arguments), lasting
