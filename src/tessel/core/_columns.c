@@ -145,6 +145,34 @@ static PyObject *span_sum(PyObject *module, PyObject *args) {
     return PyErr_Occurred() ? NULL : PyLong_FromSsize_t(sum);
 }
 
+static PyObject *copy_spans(PyObject *module, PyObject *args) {
+    Column *from, *from_starts, *to, *to_starts;
+    PyObject *from_rows, *to_rows;
+    if (!PyArg_ParseTuple(args, "(O!O!O!)(O!O!O!)", &ColumnType, &from, &ColumnType, &from_starts,
+                          &PyList_Type, &from_rows, &ColumnType, &to, &ColumnType, &to_starts,
+                          &PyList_Type, &to_rows)) {
+        return NULL;
+    }
+    if (from->code != to->code || PyList_GET_SIZE(from_rows) != PyList_GET_SIZE(to_rows)) {
+        return PyErr_Format(PyExc_ValueError, "expected one format, and as many rows");
+    }
+    size_t size = PyMemoryView_GET_BUFFER(to->view)->itemsize;
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(to_rows); at++) {
+        Py_ssize_t row = PyLong_AsSsize_t(PyList_GET_ITEM(from_rows, at));
+        Py_ssize_t to_row = PyLong_AsSsize_t(PyList_GET_ITEM(to_rows, at));
+        Py_ssize_t first = load_number(from_starts, row), target = load_number(to_starts, to_row);
+        Py_ssize_t count = load_number(from_starts, row + 1) - first;
+        if (load_number(to_starts, to_row + 1) - target != count && !PyErr_Occurred()) {
+            PyErr_SetString(PyExc_ValueError, "spans differ in length");
+        }
+        if (PyErr_Occurred() || check_rows(from, first, count) || check_rows(to, target, count)) {
+            return NULL;
+        }
+        memmove((char *)to->cells + target * size, (char *)from->cells + first * size, count * size);
+    }
+    return Py_NewRef(Py_None);
+}
+
 static PyObject *write_run(PyObject *module, PyObject *args) {
     Column *column;
     PyObject *given, *values;
@@ -249,6 +277,7 @@ static PyMethodDef functions[] = {
     {"gather", gather, METH_VARARGS},
     {"scatter", scatter, METH_VARARGS},
     {"spans", spans, METH_VARARGS},
+    {"copy_spans", copy_spans, METH_VARARGS},
     {"span_sum", span_sum, METH_VARARGS},
     {"write", write_run, METH_VARARGS},
     {NULL},

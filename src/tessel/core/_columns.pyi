@@ -37,5 +37,10 @@ def spans(column: Column, starts: Column, rows: Iterable[int], /) -> list[Any]:
 def span_sum(starts: Column, rows: list[int], /) -> int:
     """Return the length of all their spans."""
 
+def copy_spans(
+    source: tuple[Column, Column, list[int]], target: tuple[Column, Column, list[int]], /
+) -> None:
+    """Each is a column, its starts, and rows. Copy each row's span, which must fit."""
+
 def scatter(column: Column, rows: Iterable[int], values: Iterable[int], /) -> None: ...
 def write(column: Column, first: int, values: Iterable[int], /) -> None: ...
