@@ -99,8 +99,18 @@ Two of those went against the guess. With all four gone the old design is fine a
 each on, which only the real master shows. And a turn with no bound is better here, since it gives news strict priority over dispatch, and no burst is large. On 800 nodes a burst is
 seconds long. Bounded turns with no stop to dispatch are the worst of all, as dispatch then gets a fixed share, and a unit costs less to send than to take in.
 
-## What is left
+## A master that swings
 
 A master that is much too slow swings. It fills every slot, their units end faster than it can take them in, and it dispatches nothing until it has caught up, by when the slots are nearly empty.
-It is busy throughout, so little speed is lost. But a wait is then bounded only by what is in flight, hence the 16.6 s. Pacing dispatch by the measured rate of commits would smooth that.
-It was not built, since one slow event would mislead it, and would then hold back a job whose master is not the limit.
+A wait is then bounded only by what is in flight, hence the 16.6 s. Pacing dispatch by the measured rate of commits was not built, since one slow event would mislead it.
+
+Instead, for two minutes after news has waited a second, a round of dispatch that leaves work over is followed by a rest (`Throttle`, in `core/inbox.py`). A master that keeps up has no such rounds.
+These are single runs of the job above, stepwise and on half a core, after [the graph's loops moved to C](compiled-walks.md):
+
+| Rest | Took | Longest wait |
+| --- | --- | --- |
+| None | 363 s | 7.9 s |
+| **As long as the round** | 345 s | 2.0 s |
+| Three times as long | Stopped at 225 s, with 60% as much done | 1.6 s |
+
+The first try had a turn of 10 s. The rests had left most slots idle when a node died, and overbooking then sent all 44,000 ready tasks at once. It now goes in ordinary rounds.

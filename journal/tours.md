@@ -80,7 +80,7 @@ came from the sick node is a guess: the master learns that a chain is behind onl
 
 - A node that is cut off alone has its chains dealt again at once, so its offers are mostly declined, and its last leg runs twice.
 - Jobs on Slurm's leases, lines that run in order, and models that start from residue do not tour.
-- A state of over 16 kB for each second of its step is not stored if it is used up within a leg, as in a fused unit. If a trusted line then has to run again, lineage remakes it, which stops a job whose steps draw unseeded numbers. Smaller states of steps from 1 s up are stored for that reason, as they were before. The figures above were taken before that.
+- A state of over 16 kB for each second of its step is not stored if it is used up within a leg, as in a fused unit. If a trusted line then has to run again, lineage remakes it, which stops a job whose steps draw unseeded numbers. Smaller states of steps from 1 s up are stored for that reason, as they were before. The figures above were taken before that. [The last minute](the-last-minute.md) has the mend.
 - After a death, the warning that a call may have had an outside effect twice can name other lines of its leg too.
 - `tessel cost` charges nothing for the turns that a death has lost.
 - The master's profile is flat. In the ramp: fingerprints 14%, the rest of submitting 15%, dealing 15%. At three million calls, evicting the graph's pages takes 9%, besides the faults that follow.

@@ -89,7 +89,7 @@ def chains_on(story, name):
 @pytest.mark.parametrize(("few", "rests"), [(3, True), (4, False)])
 def test_a_node_that_keeps_dropping_out_rests_if_it_can_be_spared(story, monkeypatch, few, rests):
     monkeypatch.setattr(stragglers, "_FEW", few)
-    story.begin(MEMBERS, 16)
+    story.begin(MEMBERS, 18)
     for when, has_chains in (20, True), (70, not rests):
         story.at(when)
         story.world.nodes["1"].kill()
@@ -97,7 +97,7 @@ def test_a_node_that_keeps_dropping_out_rests_if_it_can_be_spared(story, monkeyp
         story.world.start_node("1")
         story.at(when + 45)
         assert bool(chains_on(story, "1")) == has_chains
-    story.at(220)
+    story.at(245)
     assert chains_on(story, "1")
     story.finish()
 

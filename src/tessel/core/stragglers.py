@@ -7,8 +7,8 @@ node is benched while tours are under way, so its chains go elsewhere, but only 
 easily spare it. See `journal/the-last-minute.md`.
 """
 
-from collections import Counter
-from statistics import median_low
+from dataclasses import dataclass
+from statistics import median_high
 
 from tessel.core.columns import gather
 from tessel.core.dispatch import Dispatcher
@@ -18,10 +18,19 @@ from tessel.core.roster import Roster
 from tessel.protocol.tours import Leg
 
 _FEW = 32  # At most one node in so many rests. With more, the fault lies elsewhere.
-_SLOW_PART = 0.4  # Of the typical node's work, for each core.
-_LEGS_A_ROUND = _LINKS_A_ROUND = 4  # Work is compared in rounds, since legs report it in lumps.
-_REST_OVER_TROUBLE, _MEMORY_LINKS = 2, 100
+_SLOW_PART = 0.4  # Of the typical node's work, for each core and second.
+_LEAST_LINKS, _LEAST_TURNS = 2, 12  # That a node has had time for, before it is judged.
+_SILENT_OVER_USUAL = 2  # One that has sent no leg is judged after so many times the usual time.
+_REST_OVER_TROUBLE, _LEAST_REST_LINKS, _MEMORY_LINKS = 2, 32, 100
 _LOOK_SECONDS = 0.5
+
+
+@dataclass(slots=True)
+class _Lap:
+    """A time in which a host has had chains for all its cores."""
+
+    since: float
+    work: float = 0.0  #: The expected seconds of its finished turns.
 
 
 class Stragglers:
@@ -32,17 +41,19 @@ class Stragglers:
         self._troubled_since: dict[str, float] = {}
         self._rests_until: dict[str, float] = {}
         self._resting: dict[Host, None] = {}
-        # Of the hosts that have had chains for all their cores throughout this round.
-        self._work: dict[Host, float] = {}
-        self._legs = Counter[Host]()
-        self._round_began = self._look_at = 0.0
+        self._laps: dict[Host, _Lap] = {}
+        self._latest: dict[Host, tuple[float, float]] = {}  # Ended laps: their rates and seconds.
+        self._look_at = 0.0
 
-    def on_leg(self, host: Host, leg: Leg) -> None:
-        if host in self._work:
+    def on_leg(self, host: Host, leg: Leg, now: float) -> None:
+        """Only a leg ends a lap, since finished turns wait for one."""
+        if (lap := self._laps.get(host)) and self._is_full(host):
             graph, seconds = self._graph, self._estimates.seconds
             kinds = gather(graph.tasks.kind, gather(graph.versions.producer, leg.tickets))
-            self._work[host] += sum(map(seconds.__getitem__, kinds))
-            self._legs[host] += 1
+            lap.work += sum(map(seconds.__getitem__, kinds))
+            links = max(_LEAST_LINKS, _LEAST_TURNS * host.turn_width / host.open_cores)
+            if now > lap.since + links * self._tours.link_seconds:
+                self._end_lap(host, now)
 
     def on_lost(self, host: Host, now: float) -> None:
         """Once may happen to any node."""
@@ -54,7 +65,7 @@ class Stragglers:
             self._troubled_since[host.member.name] = now
 
     def tick(self, hosts: dict[str, Host], now: float) -> None:
-        if now < self._look_at or not (self._tours.are_under_way or self._resting or self._work):
+        if now < self._look_at or not (self._tours.are_under_way or self._resting or self._laps):
             return
         self._look_at = now + _LOOK_SECONDS
         self._compare(now)
@@ -70,21 +81,26 @@ class Stragglers:
         self._resting = resting
 
     def _compare(self, now: float) -> None:
-        work = {host: done for host, done in self._work.items() if self._is_full(host)}
-        is_long = now > self._round_began + _LINKS_A_ROUND * self._tours.link_seconds
-        if work and not (
-            is_long and median_low(map(self._legs.__getitem__, work)) >= _LEGS_A_ROUND
-        ):
-            self._work = work
+        laps = self._laps = {
+            host: self._laps.get(host) or _Lap(now) for host in filter(self._is_full, self._usable)
+        }
+        latest = self._latest = {host: each for host, each in self._latest.items() if host in laps}
+        if 2 * len(latest) <= len(laps):
             return
-        rates = {host: done * host.turn_width / host.open_cores for host, done in work.items()}
-        least = _SLOW_PART * median_low(rates.values()) if rates else 0.0
+        rate, seconds = map(median_high, zip(*latest.values(), strict=True))
+        for host in [
+            h for h, lap in laps.items() if now > lap.since + _SILENT_OVER_USUAL * seconds
+        ]:
+            self._end_lap(host, now)
         self._forget(now)
-        for host in (host for host, rate in rates.items() if rate < least):
-            self._troubled_since.setdefault(host.member.name, self._round_began)
+        for host in [host for host, (own, _) in latest.items() if own < _SLOW_PART * rate]:
+            self._troubled_since.setdefault(host.member.name, now - latest.pop(host)[1])
             self._rest(host.member.name, now)
-        self._work = dict.fromkeys(filter(self._is_full, self._usable), 0.0)
-        self._legs, self._round_began = Counter(), now
+
+    def _end_lap(self, host: Host, now: float) -> None:
+        lap, self._laps[host] = self._laps[host], _Lap(now)
+        seconds = now - lap.since
+        self._latest[host] = lap.work * host.turn_width / host.open_cores / seconds, seconds
 
     def _is_full(self, host: Host) -> bool:
         """Whether it has chains for all its cores, and next to no other work."""
@@ -98,4 +114,6 @@ class Stragglers:
         }
 
     def _rest(self, name: str, now: float) -> None:
-        self._rests_until[name] = now + _REST_OVER_TROUBLE * (now - self._troubled_since[name])
+        """When it comes back it has no chains, and so is given the longest of the others'."""
+        seconds = _REST_OVER_TROUBLE * (now - self._troubled_since[name])
+        self._rests_until[name] = now + max(seconds, _LEAST_REST_LINKS * self._tours.link_seconds)
