@@ -32,10 +32,16 @@ value the old way: its inner objects cannot be encoded by themselves.
 
 Text buffers go as arrays only on their way to a task. In a result, or in a numeric column, a view of one would look like a view of an argument.
 
+## Calls with files
+
+After each, a worker listed its open files by name, and each folder of its private tree. In C (`worker/files/_counts.c`), and with names only if a file is open at all,
+a call that writes one small file costs 516 and 578 µs where it cost 644 and 679, in turn on a busy machine. The rest is spread over some 200 Python calls. To halve it
+would take a second, plain path for small files beside the general one.
+
 ## Not done
 
 - **The script still encodes `lookup`'s dict at each call**, at about 14 ms on a quiet machine. Encoding is a third of that. The rest is six other passes
   over the 20,000 objects, for their strings and their copies. Keeping the encoding would about halve it. To do better, a table of records must be
-  one thing to `objects/sharing` too. `tessel.put` avoids all of it.
+  one thing to `objects/sharing` too. `tessel.put` avoids all of it. Its 400 calls take 2.7 times their control's time, while `records` takes 1.4 and `frame` 1.3.
 - **N calls that each take the same N futures** still make N² inputs. The script could gather them in a task of its own. But a member that is also
   passed by itself would then meet its own copy, as in `update(members[m], members)`, and scripts that are right today could be refused.

@@ -23,15 +23,46 @@ Those 4 ms are still a hundred faults: encoding the module touches its class, wh
 ## Three stages cannot reach 1.5 times the ideal
 
 The check is that each function's first two calls give the same after *all* earlier tried calls, in one process. For three functions that is a
-chain of 6 L, and the ideal is 3 L. It now takes 48.9 s for 24, where it took 72. One wave takes 42.3 s for 20. Both ran once, on a machine with a load of 117.
+chain of 6 L, and the ideal is 3 L. It takes 48.4 s for 24, where it took 72. One wave takes 40.3 s for 20. Both ran once, with tasks that sleep, on a busy machine.
 
 | Option | Why not |
 | --- | --- |
 | A tree: first calls in a trunk, and each second call on a branch. 4 L | A later function no longer runs after an earlier one's second call. That misses what is found today, as when the first call sets a default. |
-| Start the trial with the first attempt | It is not yet known whether the call reaches a server. And it saves only the chain's first link. |
+| Start the trial with the first attempt | It saves no link of this chain. It would halve a lone call at a job's end. But it is not yet known whether that call reaches a server, and to stop it there ends the kept worker. The next trial then repeats two members of the ensemble, to have saved the length of a plot. |
 | Make a function's only call on the kept worker, with no comparison | That worker has only the tried calls' state, so a count of calls would be wrong with no sign. |
-| No trial after a call that changed nothing | Nothing shows that. Large tables, `lru_cache`s and compiled variables are not seen, which is why there are trials. A proof over the whole heap would fail for any first call that imports something late. Not built. |
+| No trial after a call that changed nothing | It would give 3 L here. See below. |
+| Trust SciPy's ufuncs, as NumPy is trusted | It would meet the figure, and help hardly any script but the benchmark's. |
 | **`stateless=True`** | Chosen, for those who can say so. |
+
+### Seeing that a call has changed nothing
+
+The script has a survey of all that a library's modules and compiled variables lead to (`ambient/installed/surveys.py`). I took it around three equal calls in a new process.
+
+| Call | The first changes anything | The second | ms |
+| --- | --- | --- | --- |
+| SciPy: `special.gamma`, `solve_ivp`, `gaussian_filter`, `norm.cdf` | No | No | 10 to 51 |
+| SciPy: `linalg.solve`, `minimize`, `rfft` | Yes | No | 10 to 36 |
+| xarray's `mean`; a random forest | Yes | No | 101; 224 |
+| pandas' `groupby` | Yes | Yes | 54 |
+
+So it tells much more than I had guessed. The first row could do without trials. For all but pandas the tree above would lose nothing, since the second call adds nothing to the first.
+
+It is not used, because the survey is no proof. It follows pointers four deep, into blocks of 64 kB at most, and leaves out NumPy and the standard library. A compiled
+library that changes a large table in place is caught by a trial today, and would then be silently wrong. To close that, compare every page that the call has written,
+less counts of references and free blocks. That is the next thing to try.
+
+## The last call
+
+`xarray_pipeline` ends with one call, which writes a Zarr store. It ran four times in a row, for 7.1 s of a run of 30 on a busy machine.
+
+| Run | Why | Now |
+| --- | --- | --- |
+| The first | | It stands. |
+| The second | Zarr lists the environment as it is imported, and lacked what netCDF4's import had set in an earlier task. | A line of one or two calls is given such variables at once. To do so for all lines would keep their calls out of tours. |
+| The trial | | As before. |
+| One with skewed clocks | The trial differed. Zarr's threads race, and an output says in which order its files were written. | It starts beside the trial, if the call has threads and several files. |
+
+I inferred that last cause from the code, and did not see the digests.
 
 ## A trial that stops early
 
@@ -67,12 +98,11 @@ Now each call of that run gets a new worker, if any task is declared stateless. 
 
 ## What the rest of the gap is
 
-With four members, FaIR takes 6.5 s where the pool takes 3.1, trials or none. The script's imports take 2.4 s against 1.0, and its exit 1.2 s against 0.4.
-So studies of 25 s cannot come within 1.15 by cheaper trials alone. Dask's twins were not run again; at c57ca8d3 they took about 1.2 times the pool.
+[Starting and ending](starting-and-ending.md) was most of it.
 
-`xarray_lazy` gave no result within 125 s in the three measured runs, and I did not establish why. That code still had a crash which the study met twice
-elsewhere: a new variable at a freed one's address passed for it, since a dead weak reference and a missing attribute are both None. With that mended,
-one run on four crowded cores took 53 s, and 57 declared, for the pool's 44.
+`xarray_lazy` finishes, in parallel. Its calls load a read argument, so a worker has to read the files again to see that the values are unchanged, which is a tenth
+of each call. The script encodes each dataset four times, for 0.4 s a call. An unedited `--reuse` of ten of the studies ran no call, and `--dry-run` said so. The check of
+`fair_ensemble` was spoiled by a rebuild.
 
-Still open: climlab models that share one unchanging dict run one at a time. Legs that the script waits for, or that a scout began, inherit nothing. The script
+Still open: [models that share a library's dict](library-tables.md) need the declaration. Legs that the script waits for, or that a scout began, inherit nothing. The script
 looks only 128 large tickets ahead, which bounds the trials that run at once. A dataset with chunks is not known again by a resume if the script rewrites its file, since Dask names it by the file's time.
