@@ -62,7 +62,7 @@ less counts of references and free blocks. That is the next thing to try.
 | The trial | | As before. |
 | One with skewed clocks | The trial differed. Zarr's threads race, and an output says in which order its files were written. | It starts beside the trial, if the call has threads and several files. |
 
-I inferred that last cause from the code, and did not see the digests.
+The store's digest is what differs. That its order of writing is the cause, I inferred from the code. Chance there also excuses the store's contents, so the two should get a digest each.
 
 ## A trial that stops early
 
@@ -101,8 +101,8 @@ Now each call of that run gets a new worker, if any task is declared stateless. 
 [Starting and ending](starting-and-ending.md) was most of it.
 
 `xarray_lazy` finishes, in parallel. Its calls load a read argument, so a worker has to read the files again to see that the values are unchanged, which is a tenth
-of each call. The script encodes each dataset four times, for 0.4 s a call. An unedited `--reuse` of ten of the studies ran no call, and `--dry-run` said so. The check of
-`fair_ensemble` was spoiled by a rebuild.
+of each call. The script encodes each dataset four times, for 0.4 s a call. An unedited `--reuse` of each study ran no call, and `--dry-run` said so.
+After an edit, the skipped calls that were tried still run again before the edited function's trial, and a dry run now says how many.
 
 Still open: [models that share a library's dict](library-tables.md) need the declaration. Legs that the script waits for, or that a scout began, inherit nothing. The script
 looks only 128 large tickets ahead, which bounds the trials that run at once. A dataset with chunks is not known again by a resume if the script rewrites its file, since Dask names it by the file's time.
