@@ -73,23 +73,27 @@ LAST_CALL = """
 import os, sys, time
 sys.path.append(os.path.abspath("site-packages"))
 from tessel import sync, task, untracked
-go = untracked(sys.argv[1])
+board = untracked(sys.argv[1])
+def wait_for(name):
+    while not os.path.exists(f"{board}/{name}"):
+        time.sleep(0.01)
 @task
 def prepare():
+    wait_for("submitted")
     import setter
 @task
 def simulate():
-    while not os.path.exists(go):
-        time.sleep(0.01)
+    wait_for("retired")
 @task
 def publish(*_):
     print("ran", file=sys.stderr)
     import seer
     return seer.FOUND
 first = prepare()
-last = publish(first, simulate())
+last = publish(first, simulate(), simulate())
+open(f"{board}/submitted", "w").close()
 sync(first)
-open(go, "w").close()
+open(f"{board}/retired", "w").close()
 print(last)
 """
 
@@ -97,5 +101,6 @@ print(last)
 def test_a_lone_call_is_given_what_earlier_calls_imports_have_set(cluster, tmp_path):
     seer = SEERS["reads"].replace("CASE", "PLUGINS")
     write_files(tmp_path, {SCRIPT: LAST_CALL, "site-packages/seer.py": seer, **SETTERS})
-    outcome = cluster.runner.run(tmp_path, args=[str(tmp_path / "go")])
+    (board := tmp_path / "board").mkdir()
+    outcome = cluster.runner.run(tmp_path, args=[str(board)])
     assert (outcome.stdout, outcome.stderr.count("ran\n")) == ("here\n", 1), str(outcome)
