@@ -22,13 +22,14 @@ SCRIPT = """
     def save(path: tessel.WriteFile):
         Path(path).write_text("new")
 
+    flag = Path(tessel.untracked("../paused"))  # Later, this could wait for the paused master.
     save("first.txt")
     tessel.barrier()
     paused = psutil.Process().children() if sys.stdin.read() else []
     for child in paused:  # So that the master cannot yet tell it of the takeover.
         child.suspend()
     if paused:
-        Path(tessel.untracked("../paused")).touch()
+        flag.touch()
         while not os.access("../wake", os.F_OK):
             time.sleep(0.02)
         threading.Timer(1, lambda: [child.resume() for child in paused]).start()
