@@ -52,7 +52,7 @@ class Freezer:
 
 
 def _ranges(pages: list[int]) -> Iterator[Bounds]:
-    """Cover those of these pages that lie in private, nameless memory, with few ranges."""
+    """Cover those of these pages that lie in private memory of no file, with few ranges."""
     for start, end in _private_memory():
         inside = pages[bisect.bisect_left(pages, start) : bisect.bisect_left(pages, end)]
         first = 0
@@ -67,7 +67,7 @@ def _private_memory() -> list[Bounds]:
         rows = [line.split() for line in file]
     found: list[Bounds] = []
     for bounds, rights, _, _, _, *name in rows:
-        if rights == b"rw-p" and not name:
+        if rights == b"rw-p" and name in ([], [b"[heap]"]):
             low, high = (int(each, 16) for each in bounds.split(b"-"))
             found.append((found.pop()[0] if found and found[-1][1] == low else low, high))
     return found
