@@ -15,13 +15,14 @@ from tessel.script.submit import Submitter
 from tessel.usercode.sites import Sites
 from tessel.values._guard import Guard, directory
 from tessel.values.calls import PackedTask
+from tests.support.scripts import write_files
 
 #: Each function with the number of its conditions and calls, and the one that stands in for it.
 SKIPPED = [
     (Caller.call, 116, Caller._plan),
     (Homes.send, 71, Homes.keep),
     (Sites.must_wait, 16, Sites.keep),
-    (PackedTask.sender, 46, PackedTask.keep),
+    (PackedTask.sender, 51, PackedTask.keep),
     (Submitter._building_way, 21, Submitter._building_way),
     (Files.commit, 34, Files.commit_of_reader),
     (Aliases._note_tables, 20, Aliases._calm_guard),
@@ -77,3 +78,59 @@ def test_a_plan_that_never_fits_is_seldom_tried():
         if schedule.is_due():
             schedule.plan = object()
     assert 8 <= tries < 1000
+
+
+SCRIPT = """
+import hashlib
+import numpy as np
+import tessel
+from tessel import Accumulate, ReadFile, ReadWrite, WriteFile, task
+from tessel.client.link import Link
+from tessel.script.calls import Caller
+from tessel.values.calls import PackedTask
+
+LIMITS, sent, plain = {"most": 3.5}, [], Link._take_batch
+
+def take_batch(self):
+    messages = plain(self)
+    sent.extend(call[1:] for each in messages for call in getattr(each, "calls", ()))
+    return messages
+
+Link._take_batch = take_batch
+if WAY == "general":
+    Caller._plan = lambda self, line: None
+    PackedTask.light_sender = lambda *_: lambda *_: 0
+
+@task
+def begin(rate, name):
+    return np.full(3, min(rate, LIMITS["most"]))
+
+@task
+def step(state: ReadWrite[np.ndarray], settings, history: WriteFile):
+    state += settings["year"]
+    state.tofile(history)
+
+@task
+def add(total: Accumulate[np.ndarray], history: ReadFile):
+    total += np.fromfile(history)
+
+total, settings = np.zeros(3), {}
+for rate in np.arange(6.0):
+    state = begin(rate, name="member")
+    for year in range(12):
+        settings["year"] = year
+        step(state, settings, "history.bin")
+        add(total, "history.bin")
+print(tessel.sync(total), len(sent), hashlib.sha256(repr(sent).encode()).hexdigest())
+"""
+
+
+def test_plans_send_the_very_calls_that_the_general_way_does(cluster, tmp_path):
+    """Or else a resumed run, whose plans may fit at other times, would not know them."""
+    printed = []
+    for way in "general", "planned":
+        write_files(tmp_path, {"script.py": f"WAY = {way!r}{SCRIPT}"})
+        (tmp_path / "history.bin").unlink(missing_ok=True)
+        assert (outcome := cluster.runner.run(tmp_path)).status == 0, str(outcome)
+        printed.append(outcome.stdout)
+    assert printed[0] == printed[1] and int(printed[0].split()[-2]) > 150

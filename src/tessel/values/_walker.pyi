@@ -51,7 +51,10 @@ class Walker:
         """
 
     def light_call(self, *as_for_call: Any) -> list[Any] | None:
-        """Do as `call`, but return None as soon as a handler would have to run."""
+        """Do as `call`, but return None as soon as a handler would run, but for `scalars`."""
+
+#: Classes whose handler gives a SCALAR node and does no more, unless it meets a NaN.
+scalars: set[type]
 
 def is_flat(value: object, /) -> bool:
     """Say whether this is a dict, list or tuple, of no subclass, that holds only atoms."""
