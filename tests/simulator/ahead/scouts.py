@@ -11,6 +11,7 @@ import msgspec
 from tessel.protocol import ahead, script
 from tessel.protocol.work import Define
 from tessel.store.parts import make_part, read_private
+from tests.simulator.ahead import files
 from tests.simulator.masters import KINDS
 
 _NONSENSE = [
@@ -18,6 +19,8 @@ _NONSENSE = [
     script.Submit([(0, 0, b"", [], -3)], []),
     script.Submit([(0, 0, b"", [], 2**40)], []),
     script.Submit([], [-(2**20)]),
+    script.Submit([], [2**20]),
+    script.Submit([], [], [(-1, 2**40), (2**20, 3)]),
     script.Fetch(0, [2**31], False),
     script.Fetch(0, [0], False),
     script.Fetch(0, [-(2**20)], False),
@@ -99,6 +102,7 @@ class Scout:
             skipped_to = self._end_of_turn()
         elif not (yield from self._wait(at.awaited, is_patient=True)):
             return
+        unawaited = at.next_ticket
         for index, (step, item) in enumerate(steps[at.step :], at.step):
             is_skipped = at.calls < skipped_to or (step != "call" and at.calls == skipped_to)
             if self._random.random() < self._habits.mishap_rate and (yield from self._mishap()):
@@ -115,7 +119,11 @@ class Scout:
                 at.calls, at.ticket = at.calls + 1, at.ticket + 1 + len(item.sizes)
             elif step == "drop" and item < 0 and item in at.numbers:
                 self._send(script.Submit([], [at.numbers.pop(item)]))
+            elif step == "drop" and not is_skipped and at.numbers.get(item, 0) >= unawaited:
+                self._send(script.Submit([], [at.numbers[item]]))
             elif step == "sync" and not is_skipped:
+                if self._random.random() >= self._habits.error_rate:
+                    unawaited = at.next_ticket
                 wanted = [at.numbers[version] for version in item if version in at.numbers]
                 if (yield from self._wait(wanted, is_patient=self._last_call is not None)):
                     continue
@@ -160,6 +168,9 @@ class Scout:
             if not (known and self._habits.error_rate):
                 return
             inputs = [random.choice(known) if not each or error == "i" else each for each in inputs]
+        if files.READS in arguments and random.random() < 0.9:
+            content = self._run.world.checker.contents[at.ticket]
+            self._send(ahead.Give([-1 if random.random() < self._habits.error_rate else content]))
         if error == "a":
             arguments = b"9" + arguments
         elif error == "k" and not call.raises:  # Workers look a failure's kind up.
