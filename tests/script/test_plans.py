@@ -81,7 +81,7 @@ def test_a_plan_that_never_fits_is_seldom_tried():
 
 
 SCRIPT = """
-import hashlib
+import hashlib, sys
 import numpy as np
 import tessel
 from tessel import Accumulate, ReadFile, ReadWrite, WriteFile, task
@@ -89,7 +89,7 @@ from tessel.client.link import Link
 from tessel.script.calls import Caller
 from tessel.values.calls import PackedTask
 
-LIMITS, sent, plain = {"most": 3.5}, [], Link._take_batch
+LIMITS, sent, entered, plain = {"most": 3.5}, [], [], Link._take_batch
 
 def take_batch(self):
     messages = plain(self)
@@ -114,14 +114,21 @@ def step(state: ReadWrite[np.ndarray], settings, history: WriteFile):
 def add(total: Accumulate[np.ndarray], history: ReadFile):
     total += np.fromfile(history)
 
+def hear(frame, event, result):
+    if event == "call":
+        entered.append(frame.f_code.co_qualname)
+
 total, settings = np.zeros(3), {}
+sys.setprofile(hear)
 for rate in np.arange(6.0):
     state = begin(rate, name="member")
     for year in range(12):
         settings["year"] = year
         step(state, settings, "history.bin")
         add(total, "history.bin")
+sys.setprofile(None)
 print(tessel.sync(total), len(sent), hashlib.sha256(repr(sent).encode()).hexdigest())
+print(entered.count("Homes.send"))
 """
 
 
@@ -131,6 +138,9 @@ def test_plans_send_the_very_calls_that_the_general_way_does(cluster, tmp_path):
     for way in "general", "planned":
         write_files(tmp_path, {"script.py": f"WAY = {way!r}{SCRIPT}"})
         (tmp_path / "history.bin").unlink(missing_ok=True)
-        assert (outcome := cluster.runner.run(tmp_path)).status == 0, str(outcome)
-        printed.append(outcome.stdout)
+        outcome = cluster.runner.run(tmp_path)
+        assert outcome.status == 0, str(outcome)
+        calls, unplanned = outcome.stdout.splitlines()
+        assert (int(unplanned) < 75) == (way == "planned"), unplanned
+        printed.append(calls)
     assert printed[0] == printed[1] and int(printed[0].split()[-2]) > 150

@@ -27,8 +27,10 @@ from tessel.script.start import handlers
 from tessel.script.submit import ShortWay
 from tessel.usercode.declared.widening import Widening
 from tessel.usercode.sites import Site, Sites
+from tessel.values import hooks
 from tessel.values._guard import Guard
 from tessel.values.calls import NO_FILES
+from tessel.values.literals import marks_for_call
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
@@ -104,7 +106,7 @@ class Planner:
                         files = NO_FILES if is_ready() else None
                     else:
                         files = repeat.files(is_ready)  # type: ignore[union-attr]
-                    if files is None:
+                    if files is None or (hooks.marks_calls and marks_for_call(args, kwargs)):
                         pass
                     elif rename is None:
                         ticket = send(args, kwargs, (), files)
