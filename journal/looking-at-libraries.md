@@ -48,7 +48,7 @@ is a page fault, so a look begins with `getrusage`, and asks the kernel only if 
 
 - **Half of the pages were written at once.** Imports leave free blocks among the containers, and Python hands those out first. Using them up
   before freezing took the words that a loop must probe from 25,000 to 10,000. Those that remain are mostly arrays' cells and large sets' tables,
-  which lie outside the arenas.
+  which lie outside the arenas. Later, the pages of those tables were protected too, in the C heap as well. That left 5,500 words, and a look of 5 µs.
 - **Any fault costs a scan of about 130 µs.** A loop of calls meets one in 30 calls, as its memory grows. A loop that makes large arrays
   meets one in each turn, so it runs out of credit and goes back to probes.
 - **A full collection writes to every container**, at about 15 ms of faults on top of its own 150. The pages are then frozen again, less and less eagerly.

@@ -24,7 +24,8 @@ on a busy machine. The first eight rows were measured on `c57ca8d3`.
 | The look for clean-ups makes no frame objects, and strings are gathered in one pass | `loop` 34.5 frames to 29; the time was within the noise |
 | A call with no frame among its objects skips the checks for pandas and SciPy | `stack` 51.5 frames to 31 |
 
-[Performance](../docs/performance.md#what-a-call-costs) has the figures for all together. `loop` is three times as fast as it was, and takes three times the aim.
+`loop` was then three times as fast as it had been, and took three times the aim. [Plans](a-plan-for-each-line.md) and
+[batches of small files](small-files-in-batches.md) came next. The rest of this page is from before those.
 
 ## What stands in the way
 

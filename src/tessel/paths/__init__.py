@@ -28,6 +28,7 @@ renamed    hard links, likewise
 rights     owners, groups and access lists
 probes     small questions about paths, and what stands in the way of a change
 history    the files as they were when a task failed
+small_files  the short way to the disk for small, plain outputs
 undeclared/  files that tasks use without declaring them
 hooks      how the standard library is observed
 watcher    the standard library's use of a path, as a sync
