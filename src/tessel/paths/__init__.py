@@ -18,6 +18,7 @@ ahead      the script's own changes, which run ahead of its tasks
 siblings   the unfinished jobs of a batch array's other tasks
 opened     the files that it has open
 databases  the files beside an SQLite database
+small_files  the short way to the disk for small, plain outputs
 placing    a version's files, built and made durable
 updates    the same, file by file, for a path that stays in its place
 merge      single files, and who else uses them
@@ -28,7 +29,6 @@ renamed    hard links, likewise
 rights     owners, groups and access lists
 probes     small questions about paths, and what stands in the way of a change
 history    the files as they were when a task failed
-small_files  the short way to the disk for small, plain outputs
 undeclared/  files that tasks use without declaring them
 hooks      how the standard library is observed
 watcher    the standard library's use of a path, as a sync
