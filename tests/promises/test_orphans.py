@@ -237,8 +237,8 @@ PRIVATE = """
             with open(rows, "a") as file:
                 file.write("row\\n")
         print(name, first, Path("setting").read_text() if name == "reads last" else "")
-        is_dated = name == "reads a time"
-        Path(history).write_text(str(os.stat(forcing).st_mtime_ns if is_dated else Path(forcing).read_text()))
+        found = os.stat(forcing).st_mtime_ns if "time" in name else Path(forcing).read_text()
+        Path(history).write_text(str(found))
         return began
 
     Path("setting").write_text(Path(sys.argv[3]).read_text())
