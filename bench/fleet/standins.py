@@ -29,7 +29,7 @@ CLUSTER, OWED, SLOTS, NAMES = Path(sys.argv[1]), Path(sys.argv[2]), int(sys.argv
 class SharedWorker:
     """To its pool, this is the session."""
 
-    is_claimed = False
+    is_claimed = has_ended = False
 
     def __init__(self, session, folder):
         self.attach, self.line, self.users = session.attach, session.line, 0

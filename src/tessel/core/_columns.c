@@ -168,7 +168,8 @@ static PyObject *copy_spans(PyObject *module, PyObject *args) {
         if (PyErr_Occurred() || check_rows(from, first, count) || check_rows(to, target, count)) {
             return NULL;
         }
-        memmove((char *)to->cells + target * size, (char *)from->cells + first * size, count * size);
+        char *cells = from->cells, *to_cells = to->cells;
+        memmove(to_cells + target * size, cells + first * size, count * size);
     }
     return Py_NewRef(Py_None);
 }
@@ -237,7 +238,8 @@ static PyObject *column_new(PyTypeObject *cls, PyObject *args, PyObject *keyword
     PyObject *buffer;
     Column *self;
     int code;
-    if (!PyArg_ParseTuple(args, "OC", &buffer, &code) || !(self = (Column *)cls->tp_alloc(cls, 0))) {
+    if (!PyArg_ParseTuple(args, "OC", &buffer, &code) ||
+        !(self = (Column *)cls->tp_alloc(cls, 0))) {
         return NULL;
     }
     self->code = code;
