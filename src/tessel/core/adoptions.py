@@ -12,8 +12,10 @@ import heapq
 import itertools
 import math
 from bisect import bisect_left
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from functools import partial
 
 from tessel.core.attempts import Unit
 from tessel.core.columns import fill, gather
@@ -46,6 +48,7 @@ class _Case:
     tasks: list[int]  # Those that the script has called so far.
     parked: set[int] = field(default_factory=set)
     due: float = math.inf  # Set once it keeps a task from running.
+    has_other_times: bool = False
 
     @property
     def began(self) -> float:
@@ -68,6 +71,8 @@ class Adoptions:
         outbox: Outbox,
     ) -> None:
         self.adopted = 0  #: Tasks.
+        #: Says whether a call waits for a scout's attempt, which must be its only other result.
+        self.awaits_attempt: Callable[[int], bool] = lambda task: False
         self._epoch, self._graph, self._dispatcher = epoch, graph, dispatcher
         self._commits, self._lineage, self._forwarding = commits, lineage, forwarding
         self._outbox = outbox
@@ -159,7 +164,7 @@ class Adoptions:
                 units = self._dispatcher.units.values()
                 holders = holders or {task: unit for unit in units for task in unit.tasks}
                 self._recall(case, sent, holders)
-            if any(state[task] >= SENT for task in tasks):
+            if any(state[task] >= SENT or self.awaits_attempt(task) for task in tasks):
                 self._decline(case)
                 continue
             for task in tasks:
@@ -210,7 +215,9 @@ class Adoptions:
         def checksum(version: int) -> int:
             return versions.checksum[version] if version > 0 else graph.blobs.checksum[-version]
 
-        if digest(plan.body.calls, graph.kinds, checksum) != case.offer.digest:
+        sum_up = partial(digest, plan.body.calls, graph.kinds, checksum)
+        case.has_other_times = sum_up() != case.offer.digest
+        if case.has_other_times and sum_up(is_loose=True) != case.offer.loose_digest:
             return _Verdict.DECLINE
         unstored = set(case.offer.unstored)
         # The script may have yet to drop them.
@@ -226,7 +233,7 @@ class Adoptions:
             self._note_inheritance(unit, now)
         self._commits.repeats.on_adopted(case.tasks)
         self.adopted += len(case.tasks)
-        self._outbox.send(case.host, Adopt(case.offer.id, unit.number))
+        self._outbox.send(case.host, Adopt(case.offer.id, unit.number, case.has_other_times))
 
     def _note_inheritance(self, unit: Unit, now: float) -> None:
         unit.sent_at = now  # So its files are dated after those that this run's script has written.
