@@ -1,7 +1,7 @@
 """Ways outside that a job's imports have opened in its template, such as a connection or a log.
 
 Every worker inherits them, and no hook sees a write to one. So no task of such a job counts as
-having done nothing outside; see `tessel.core.twins`.
+having done nothing outside; see `tessel.core.twins`. Nor does any run ahead of its call.
 """
 
 import fcntl
@@ -17,9 +17,16 @@ are_open = False
 @contextmanager
 def noting() -> Iterator[None]:
     global are_open
-    before = _find()
+    before, mapped = _find(), _mapped_files()
     yield
-    are_open = bool(_find() - before)
+    are_open = bool(_find() - before or _mapped_files() - mapped)
+
+
+def _mapped_files() -> set[bytes]:
+    """Return those that a write to memory would change."""
+    with open("/proc/self/maps", "rb") as rows:
+        paths = (row.split(maxsplit=5)[-1] for row in rows if b" rw-s " in row)
+        return {path for path in paths if not path.endswith(b" (deleted)\n")}
 
 
 def _find() -> set[tuple[int, int]]:
