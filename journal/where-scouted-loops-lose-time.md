@@ -6,7 +6,7 @@ slots in each second, and `py-spy` on the script gave the rest. Several of the g
 ## Ten unseen scripts, run once
 
 They were model-written from the API alone (`bench/loops/later`), and each ideally takes about 60 s on 32 slots. They ran on commit 3b6661c6, five at a time on
-six cores each of an idle 32-core AMD EPYC machine. None had been read, but for ten lines of `slope_fragility` that the formatter printed. All were right.
+six cores each of an idle 32-core AMD EPYC machine. None had been read, but for a few lines of `slope_fragility` that the formatter printed. All were right.
 
 | Script | Seconds | Share |
 | --- | --- | --- |
@@ -29,7 +29,7 @@ The median is 0.855, for a goal of 0.85. Nine reach 0.70, for a goal of all ten.
 | --- | --- | --- | --- |
 | All | Slots drain over 4 to 5 s | Long members start last | [Longest first](longest-members-first.md) |
 | `snow_named` | One task at a time for the last 22 s | An attempt ran in a worker after a *later* member's, whose file did not exist yet. NumPy might have kept that file, so the call was taken back and ran alone. | The first such call gets a trial, which shows that the reader keeps nothing. 17 calls were taken back, and then 1. |
-| `cycles` | 190 s, for an ideal 10 | A turn's last call is awaited in the *next* turn. Its miss was blamed on the spine, so the loop never got finishers and ended as a chain. | Calls are grouped by the loop that has turned since the last *call*, not the last wait. 30 s. |
+| `cycles` | 190 s on four crowded cores, for an ideal 10 | A turn's last call is awaited in the *next* turn. Its miss was blamed on the spine, so the loop never got finishers and ended as a chain. | Calls are grouped by the loop that has turned since the last *call*, not the last wait. 30 s. |
 | `surge_program`, `estuary_shell` | Tasks end at 22 s, and the script long after | See below | |
 | `warming_scenarios`, `larval_drift`, `climate_ppe` | The first wave is lost | The first turn changes the process | Lookouts, below |
 | `warming_scenarios` | The spine takes 120 ms a turn | The script surveys a library around its first few calls. A spine leaves each such call halfway, so it never stopped surveying. | Wait for the call's files before the survey |
@@ -58,10 +58,11 @@ The first `plt.figure` fills two more.
 | A scout reports the new modules, and the next spine imports them | Most of the change is not from imports. |
 | **Lookouts** | Chosen. The first spine forks finishers for eight members. One whose next call has another kind ends all other scouts, and goes on as the spine. |
 
-The loss then lasts for the shortest of eight members, and not for the first. With members of equal length it gains nothing.
+The loss then lasts for the shortest of eight members, and not for the first. With members of equal length it gains nothing. A first version also fired where the process changes *before* each
+wait, and threw a good wave away. A spine whose own calls change kind now sends none.
 
-**It is not cured.** Matplotlib's cache of colours gains an entry for each new one, and each entry voids all that has run ahead. The shape `colours` has three such turns, and
-gets 0.41 where its like get 0.78. With a colour for each member, the loop would be serial. The sound cure is for a worker to say which libraries' code a task has run, so
+**It is not cured.** Matplotlib's cache of colours gains an entry for each new one, and each entry voids all that has run ahead. The shape `colours` has four such turns, and
+gets 0.41 where its like get 0.78. With a colour for each member's number, the spine learns to carry on through the turn, and so makes the same entries (24 s for an ideal 10). With one for each *result*, the loop would be serial. The sound cure is for a worker to say which libraries' code a task has run, so
 that an attempt stands if only the others' caches differ. The first call that is given a future changes its function's kind too, which costs one step's wave.
 
 ## More than one spine

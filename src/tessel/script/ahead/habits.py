@@ -8,7 +8,7 @@ from dataclasses import dataclass
 _MOST_SCORE, _STRIKE = 64, 2
 _IDLE_TURNS = 4  # They earn a chain its first new try. Each further try takes four times as many.
 _LEAST_PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS = 0.05, 60.0
-_MOST_EXCUSES, _EXCUSES_A_HIT = 3, 0.25
+_MOST_EXCUSES, _EXCUSES_A_HIT = 2, 0.25
 _LEAST_WASTE = 4  # Attempts from one line.
 _MEMORY = 256  # Calls from one line, after which the older ones count half.
 

@@ -205,6 +205,8 @@ class Spine(_Scout):
             tainted |= dict.fromkeys(range(first, first + 1 + call[4]), taint)
         if not (self._found or self._calls) and self._scope is self._stack.root:
             self._tell_of_first(call)
+        if self._link.kinds.get(call[1], call[0]) != call[0]:
+            self._lookouts = 0  # The process changes without them, so they would learn nothing.
         self._calls.append(call)
         del self._calls[_PACE_CALLS:]
         self._awaits_own |= not self._known.is_helper(call[1])
