@@ -1,4 +1,8 @@
-"""Time the turns of a loop whose tasks scouts have all had run, and check what it prints."""
+"""Time the turns of a loop whose tasks scouts have all had run, and check what it prints.
+
+If fewer calls are promised than adopted, the script has caught up with its scout: raise --seconds.
+With `--seconds 0` the time is that of the whole path, from the scout's call to the script's.
+"""
 
 import argparse
 import json
@@ -11,7 +15,7 @@ from pathlib import Path
 SCRIPT = Path(__file__).with_name("turns.py")
 ORACLE = Path(__file__).parents[2] / "tests" / "oracle"
 TESSEL = Path(sys.executable).with_name("tessel")
-TURNS = {"number": 5000, "files": 1000}
+TURNS = {"number": 3000, "files": 600}
 
 
 def run(words, **variables):
@@ -22,7 +26,7 @@ def run(words, **variables):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=float, default=5, help="that scouts get for their work")
+    parser.add_argument("--seconds", type=float, default=8, help="that scouts get for their work")
 
     options = parser.parse_args()
     for shape, turns in TURNS.items():

@@ -264,6 +264,16 @@ def test_a_call_gives_up_an_attempt_that_a_wrong_file_has_made_endless(tmp_path,
     assert world.clock.now < 5 + 30 + 1
 
 
+def test_a_spine_may_fill_half_of_the_queue_without_asking_again(tmp_path):
+    world = begin(tmp_path, waiting_script(seconds=100.0), cores=64)
+    pass_time(world, 1)
+    scout = Puppet(world)
+    version = scout.call(2, programs.call(0, "long", seconds=50.0))
+    scout.say(ahead.Await(3, [version - 1], is_patient=False))
+    pass_time(world, 1)
+    assert scout.heard == [ahead.Stalled(3, 1, NODES * 64, credit=64)]
+
+
 def test_attempts_leave_the_disks_to_the_script(tmp_path):
     world = begin(tmp_path, waiting_script(seconds=100.0), store_bytes=250_000)
     pass_time(world, 1)
