@@ -4,7 +4,7 @@ In a program that varies, each execution gives its own bytes. So a value names t
 that made it, and through what that read, all the executions behind it.
 """
 
-from tessel.core.ledger import read_batches
+from tessel.core.ledger import WITHHELD, read_batches
 from tessel.protocol.ahead import FAR
 from tessel.protocol.script import Report
 from tessel.store.parts import checksum
@@ -73,7 +73,11 @@ class AheadChecker(Checker):
             self._pieces = []
             self._names.difference_update(batch.revoked)
             for old, new in batch.renamed:
-                if old in self._names:
+                if new == WITHHELD:
+                    self._names.discard(old)
+                elif old == WITHHELD and new not in batch.revoked:
+                    self._name(new)
+                elif old in self._names:
                     self._names.remove(old)
                     self._name(new)
             for unit in batch.units:

@@ -53,11 +53,7 @@ def three_steps(deed):
     return own.program(varies=True)
 
 
-@pytest.mark.parametrize(
-    "deed", ["the same", "waits for it", "reads it again", "keeps it", "calls another"]
-)
-def test_a_group_is_adopted_whole_or_not_at_all(tmp_path, monkeypatch, deed):
-    monkeypatch.setattr(intermediates, "_LEAST_FULLNESS", 0)
+def scouted(tmp_path, deed):
     world = begin(tmp_path, three_steps(deed))
     pass_time(world, 1)
     scout = Puppet(world)
@@ -66,8 +62,29 @@ def test_a_group_is_adopted_whole_or_not_at_all(tmp_path, monkeypatch, deed):
     scout.call(6, programs.call(0, "three", [two]))
     scout.say(script.Submit([], [one, two]))
     pass_time(world, 3)
+    return world
+
+
+@pytest.mark.parametrize(
+    "deed", ["the same", "waits for it", "reads it again", "keeps it", "calls another"]
+)
+def test_a_group_is_adopted_whole_or_not_at_all(tmp_path, monkeypatch, deed):
+    monkeypatch.setattr(intermediates, "_LEAST_FULLNESS", 0)
+    world = scouted(tmp_path, deed)
     assert world.run.master.copies.live_bytes < STATE_BYTES
     counted = finish(world)
     assert counted["intermediates freed"] == 2
     assert counted["adopted"] == 3 * (deed == "the same")
     assert world.clock.now < 9
+
+
+@pytest.mark.parametrize(("deed", "seconds"), [("calls another", 4), ("the same", 8)])
+def test_a_resume_takes_only_a_group_that_was_adopted(tmp_path, monkeypatch, deed, seconds):
+    monkeypatch.setattr(intermediates, "_LEAST_FULLNESS", 0)
+    world = scouted(tmp_path, deed)
+    pass_time(world, seconds - 4)
+    world.run.kill()
+    world.habits = None
+    world.start_run()
+    finish(world)
+    assert world.run.master.graph.skipped == (6 if deed == "the same" else 2)

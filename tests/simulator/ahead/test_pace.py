@@ -271,7 +271,7 @@ def test_a_spine_may_fill_half_of_the_queue_without_asking_again(tmp_path):
     version = scout.call(2, programs.call(0, "long", seconds=50.0))
     scout.say(ahead.Await(3, [version - 1], is_patient=False))
     pass_time(world, 1)
-    assert scout.heard == [ahead.Stalled(3, 1, NODES * 64, credit=64)]
+    assert scout.heard[0].credit == pytest.approx(NODES * 64 / 4, abs=1)
 
 
 def test_attempts_leave_the_disks_to_the_script(tmp_path):

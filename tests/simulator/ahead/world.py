@@ -206,8 +206,6 @@ class AheadWorld(World):
 
     def start_run(self):
         assert [kind.digest for kind in KINDS] == [1, 2, 3]
-        if self.habits and self.habits.error_rate:  # The script may want what a scout did not.
-            self.checker.edited |= any(each["intermediates freed"] for each in self.counted)
         self.run = ScoutedRun(self, self.program)
         self.counted.append(self.run.master.ahead.attempts.counted)
 

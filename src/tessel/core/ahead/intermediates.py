@@ -8,7 +8,7 @@ The script may stray from the scout, and want that version. It cannot be made ag
 need not give the same result twice. So attempts that are joined by freed versions form a *group*,
 which is adopted all at once, and only when the script has made all of its calls and has let go of
 the same versions. Otherwise all of it is abandoned, and the script has seen none of it.
-A resume takes records one by one, so there a stray is like an edit, and `lineage` deals with it.
+A resume would take records one by one, so until then the ledger withholds each maker's.
 See journal/freeing-what-scouts-drop.md.
 """
 
@@ -75,8 +75,8 @@ class Intermediates:
         readers = [attempts.by_row[row] for row in rows if row in attempts.by_row]
         if len(readers) < len(rows) or len(rows) > _MOST_READERS:
             return
-        if not maker.is_provisional and any(each.is_provisional for each in readers):
-            return  # A resume would find the maker's record, and not theirs.
+        if maker.old_name:  # Its record is being renamed.
+            return
         if all(map(self._is_simple, [maker, *readers])) and all(map(self._may_lack, readers)):
             attempts.free(maker, version, readers)
 
