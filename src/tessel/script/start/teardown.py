@@ -35,6 +35,8 @@ class _Globals:
         self._places = sorted(places, key=lambda place: not _has_own_finalizer(place[2]))
 
     def __del__(self) -> None:
+        with suppress(Exception):  # Tessel holds it, so nothing flushes what late finalizers print.
+            sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
         files = []  # Tessel still holds those that a task's code names.
         for owner, name, cls in self._places:
             table = owner if type(owner) is dict else vars(owner)
