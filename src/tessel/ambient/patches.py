@@ -6,11 +6,11 @@ The user's modules are never imported on workers, so these travel as part of the
 import copy
 import sys
 import types
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
-from tessel.ambient.installed import places, settings
+from tessel.ambient.installed import places, settings, steps
 from tessel.ambient.libraries import TABLES
 from tessel.ambient.tables import ABSENT
 from tessel.values import hooks
@@ -42,6 +42,8 @@ def note(owner: Any, name: str, *, is_done: bool = False) -> None:
         _assigned.setdefault((owner, name), ABSENT if is_done else vars(owner).get(name, ABSENT))
         if callable(old := _assigned[owner, name]):
             replaced[id(old)] = owner, name
+        elif any(step.kind == steps.ENTER for step in steps.taken):
+            _assigned[owner, name] = ABSENT  # That may be a block's value, and not the library's.
         hooks.state_changed()
     elif owner is sys and name == "argv":
         hooks.state_changed()
@@ -188,22 +190,20 @@ def undo() -> None:
         if type(owner) is str:
             TABLES.swap(owner, name, old)
         elif old is ABSENT:
-            with suppress(AttributeError):
-                delattr(owner, name)
+            delattr(owner, name)
         else:
             setattr(owner, name, old)
 
 
-def undoer() -> Callable[[], None]:
-    """Return what undoes those in force once more, after code that may have restored them."""
-    own, given = dict(displaced), [*settings.given]
-
-    def undo_again() -> None:
-        displaced.update(own)
+@contextmanager
+def once_more(patches: list[Patch], given: list[tuple[Any, Any, Any]]) -> Iterator[None]:
+    """For code that puts back what it found under these patches, when `settings` had `given`."""
+    apply([patch for patch in patches if patch[0] is not None])
+    try:
+        yield
+    finally:
         settings.given.extend(given)
         undo()
-
-    return undo_again
 
 
 def apply(patches: list[Patch]) -> None:

@@ -238,18 +238,19 @@ class Station:
         return dict(vars(self))
 
 
-visibility = 10
+visibility, weather = 10, {"sky": "clear"}
 
 
 @contextlib.contextmanager
 def fog(metres):
     global visibility
-    before, visibility = visibility, metres
+    before = visibility, weather["sky"]
+    visibility, weather["sky"] = metres, "grey"
     try:
         yield
     finally:
-        visibility = before
+        visibility, weather["sky"] = before
 
 
 def sight():
-    return visibility
+    return visibility, weather["sky"]

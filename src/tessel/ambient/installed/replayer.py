@@ -14,7 +14,7 @@ from types import FrameType
 from typing import Any
 
 from tessel.ambient import patches
-from tessel.ambient.installed import outside, packages, seedings, streams, ways
+from tessel.ambient.installed import outside, packages, seedings, settings, streams, ways
 from tessel.ambient.installed.forks import in_a_fork
 from tessel.ambient.installed.steps import CALL, ENTER, EXIT, Step
 from tessel.ambient.installed.streams import Reading, Stream
@@ -64,7 +64,7 @@ class Replayer:
         self._managers: list[Any] = []  # Of the open blocks. None if one could not be entered.
         self._entered: list[Any] = []
         # A block puts back what it found, which may be a patch that a later call does not have.
-        self._undoers: list[Callable[[], None]] = []
+        self._patched: list[contextlib.AbstractContextManager[None]] = []
         self._failures: dict[int, str] = {}  # By position.
         self._seedings: dict[bytes, _Seeding] = {}
         self._drawn: _Seeding | None = None
@@ -110,22 +110,22 @@ class Replayer:
         if step.kind == ENTER:
             self._managers.append(None)
             self._entered.append(None)
-            self._undoers.append(patches.undo)
+            self._patched.append(contextlib.nullcontext())
         way, found = codec.decode(step.data)[0]
         patches.apply(found)
         if step.kind == CALL and step.may_seed:
             return self._seed(step, way)
         result = ways.follow(way, self._entered)
         if step.kind == ENTER:
-            self._undoers[-1] = patches.undoer()
+            self._patched[-1] = patches.once_more(found, [*settings.given])
             self._entered[-1], self._managers[-1] = type(result).__enter__(result), result
 
     def _leave(self) -> None:
         self._entered.pop()
+        patched = self._patched.pop()
         if (manager := self._managers.pop()) is not None:
-            with contextlib.suppress(Exception), outside.forbidden():
+            with contextlib.suppress(Exception), patched, outside.forbidden():
                 type(manager).__exit__(manager, None, None, None)
-        self._undoers.pop()()
 
     def _seed(self, step: Step, way: ways.Way) -> None:
         function, (args, kwargs) = ways.follow(way[:-1], self._entered), way[-1][1]
