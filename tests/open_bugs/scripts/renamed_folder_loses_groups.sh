@@ -1,6 +1,6 @@
 #: Wrong answers
-#: The script renames a folder in which an output is pending. Files in it that had another owner or group than a new file would get
-#: lose that. Sync the folder first.
+#: The script renames a folder in which an output is pending, or moves such an output to another folder. Files that had another owner or
+#: group than a new one would get there lose that. Sync the path first.
 #: Shows: FAULT: the file's group is 0
 . "$(dirname "$0")/lib.bash"; [ "$(id -u) $(id -g)" = "0 0" ] || needs root
 unset TESSEL_CLUSTER; mkdir -p work/run; cd work; touch run/shared; chgrp 61601 run/shared
