@@ -71,6 +71,12 @@ A spine with no time to spare splits in two, up to eight, and each forks for its
 cannot jump to a turn, and has to go through the ones before it. `tracer_retry` on 256 slots was wrongly blamed on forking alone. It rewrites a JSON file of all members so far in each
 turn, so its own lines grow with the square of their number.
 
+## Memory
+
+The bound on finishers rested on the memory of the latest ones, which are still waiting and have touched little. A turn that loads 400 MB for a moment would have done so in 32 processes at
+once. The spine now also goes by the peaks of the script and of its ended children, which the kernel keeps. Such a loop then gets relays, and took 1.7 GB in all. The first eight lookouts are
+forked before any of that is known. If memory does run out, the kernel ends scouts first.
+
 ## Notebooks
 
 A kernel's threads are all a library's daemons, so it could fork already. A scout only has to send nothing to the front end, and to end with its cell. The 62 tests of notebooks

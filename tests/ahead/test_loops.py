@@ -259,6 +259,20 @@ def test_no_advice_is_given_on_waits_that_scouts_make_harmless(run):
     assert "each call" not in run(LOOPS["retries"], TESSEL_PROGRESS="off").stderr
 
 
+def test_turns_that_take_much_memory_for_a_moment_get_no_finishers(run, tmp_path_factory):
+    text = """
+        if not IS_LINE_BY_LINE:
+            from tessel.script.ahead import forking
+            forking._MOST_BYTES = 2**27
+        for member in range(MEMBERS):
+            first = float(model(member, counts=False)) + np.ones(2**23)[-1]
+            print(model(member, first))
+        """
+    trace = tmp_path_factory.mktemp("scouts") / "trace"
+    assert run(text, TESSEL_AHEAD_TRACE=str(trace)).report["ahead: adopted"] > 0
+    assert "forks finisher" not in trace.read_text()
+
+
 def test_with_the_switch_off_there_is_no_scout(run):
     text = "for member in range(3): print(model(member))"
     assert "ahead: scouts" not in run(text, TESSEL_AHEAD="0").report

@@ -270,7 +270,7 @@ class Spine(_Scout):
         members = (turn for turn in reversed(free) if turn.loop.habit.has_calls)
         turn = scope or next(members, None)
         is_new = turn and not turn.is_owned and turn.loop.habit.number not in self._has_turned
-        return turn if is_new else None
+        return turn if is_new and self._forker.has_room(may_wait=False, spines=1) else None
 
     def _skip(self, wait: Wait) -> None:
         """Somebody else has the rest of this turn, or it makes no more calls."""
