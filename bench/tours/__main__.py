@@ -36,6 +36,7 @@ from tessel.protocol import nodes
 from tessel.protocol.heads import Member, NodeStatus
 from tessel.system import processor
 
+BLACKOUT_SECONDS = 12
 STUDY = Path(__file__).with_name("study.py")
 
 
@@ -107,6 +108,9 @@ async def watch(script, fleet, machines, options, most_steps=math.inf):
                 size = process.memory_info().rss // 10**6 if process else 0
                 fleet.counts[name] = max(fleet.counts[name], size)
             seconds = sum(master.cpu_times()[:2]) if master else 0.0
+        if fleet.now > began + options.blackout_at and not fleet.counts["blackouts"]:
+            fleet.counts["blackouts"] += 1
+            time.sleep(BLACKOUT_SECONDS)
         if not fleet.full_at:
             fleet.counts["master_cpu_until_full_s"] = round(seconds, 1)
         if fleet.now > died_at + options.death_every:
@@ -196,6 +200,8 @@ def main():
     parser.add_argument("--outer", choices=["member", "year"], default="member", help="loop")
     parser.add_argument("--death-every", type=float, default=math.inf, metavar="S")
     parser.add_argument("--sick", type=int, default=0, help="nodes that use a sixth of their slots")
+    add = parser.add_argument
+    add("--blackout-at", type=float, default=math.inf, metavar="S", help="stop all nodes for 12 s")
     parser.add_argument("--kill-at", type=float, help="resume after this share of the steps")
     parser.add_argument("--port", type=int, default=23_000, help="the first of the head's three")
     options = parser.parse_args()

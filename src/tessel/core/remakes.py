@@ -9,7 +9,7 @@ Otherwise the wait goes on. See `journal/remakes.md`.
 
 import math
 from dataclasses import dataclass, field
-from itertools import compress, count, filterfalse
+from itertools import compress, count, filterfalse, islice
 
 from tessel.core.attempts import Stage, Unit
 from tessel.core.columns import gather
@@ -28,6 +28,9 @@ from tessel.protocol.work import Outcome
 DELAY_SECONDS = 1.0  #: A connection that has only broken is back by then.
 _MOST_TASKS = 4096  # In one remake, and in all that are traced at one tick.
 _CORES_A_REMAKE = 2
+# After a loss of most nodes, as when its own link breaks, a master must be free to meet them again.
+_MOST_REMAKES, _MOST_FORESEEN_EXTENTS = 256, 2**14
+_REST_SECONDS_A_VERSION, _REST_SECONDS_A_WANTED = 1e-6, 5e-5
 
 
 @dataclass
@@ -65,7 +68,7 @@ class Remakes:
         self._bereft: list[tuple[float, list[Pack]]] = []  # When to look at a lost node's packs.
         self._foreseen: dict[int, int] = {}  # Extents, by version that a task has yet to ask for.
         self._barred: set[int] = set()  # Digests of functions.
-        self._look_at = 0.0
+        self._look_at = self._foresee_at = 0.0
 
     def tick(self, now: float, *, may_start: bool) -> None:
         for remake in list(self._remakes.values()):
@@ -73,8 +76,11 @@ class Remakes:
                 remake.version, remake.extent
             ):
                 self._call_off(remake)
-        while may_start and self._bereft and now >= self._bereft[0][0]:
-            self._foresee(self._bereft.pop(0)[1])
+        if may_start and self._bereft and now >= max(self._bereft[0][0], self._foresee_at):
+            due = {pack: None for at, packs in self._bereft if now >= at for pack in packs}
+            self._bereft = [each for each in self._bereft if now < each[0]]
+            self._foresee_at = now + _REST_SECONDS_A_VERSION * self._graph.next_ticket
+            self._foresee(list(due))
         if not (self._lineage.absences or self._foreseen):
             self._try_at.clear()
         elif may_start and self._forwarding.allows_tours and not self._underway.space.tight:
@@ -119,9 +125,11 @@ class Remakes:
         graph, references = self._graph, self._graph.extents.references
         damaged = (pack for pack in packs if all(pack.copies.values()))  # No copy is whole.
         live = (extent for pack in damaged for extent in pack.extents if references[extent] > 0)
-        gone = set(filterfalse(self._copies.holders, live))
-        gone -= graph.extents.cache.keys()
-        extents = graph.versions.extent[: graph.next_ticket] if gone else ()
+        uncached = filterfalse(graph.extents.cache.__contains__, live)
+        gone = set(islice(filterfalse(self._copies.holders, uncached), _MOST_FORESEEN_EXTENTS))
+        if not 0 < len(gone) < _MOST_FORESEEN_EXTENTS:
+            return
+        extents = graph.versions.extent[: graph.next_ticket]
         for version in compress(count(), map(gone.__contains__, extents)):
             # If all its readers are done, it is likely kept only for a resume, or as an anchor.
             if min(gather(graph.tasks.state, [*graph.readers(version)]), default=READY) <= READY:
@@ -144,12 +152,15 @@ class Remakes:
     def _start_some(self, now: float) -> None:
         if now < self._look_at:
             return
-        self._look_at = now + DELAY_SECONDS / 4
+        absent = sum(len(absence.versions) for absence in self._lineage.absences.values())
+        rest = _REST_SECONDS_A_WANTED * (absent + len(self._foreseen))
+        self._look_at = now + max(DELAY_SECONDS / 4, rest)
+        most = min(self._placement.cores / _CORES_A_REMAKE, _MOST_REMAKES)
         graph, wanted, traced = self._graph, self._wanted(now), 0
         running = (remake.trace.tasks for remake in self._remakes.values())
         covered = set[int]().union(*running) if wanted else set[int]()
         for version in wanted:
-            if traced > _MOST_TASKS or _CORES_A_REMAKE * len(self._remakes) > self._placement.cores:
+            if traced > _MOST_TASKS or len(self._remakes) > most:
                 return
             self._try_at[version] = now + DELAY_SECONDS
             if graph.versions.producer[version] in covered or self._is_being_checked(version):
