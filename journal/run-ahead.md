@@ -78,6 +78,8 @@ on four cores. Neither was traced to the end. The changes were not timed one by 
 
 ## What stands in the way
 
+These were the guesses at that point. [where-scouted-loops-lose-time.md](where-scouted-loops-lose-time.md) has what was then found.
+
 - **The drain.** A perfect scout that starts members in program order gets 0.88 on these scripts (computed). The script's start and imports
   take another 0.8 to 2.2 s of 25. Starting long members first would give 0.96 (computed), but needs their durations.
 - **The script's own lines.** `surge_program` spends its time starting programs and recording them, one after another. `estuary_shell`
