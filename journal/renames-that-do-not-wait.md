@@ -1,6 +1,37 @@
-# Renames that do not wait: built, and taken out
+# Renames that do not wait
 
-**The script still waits.** What follows is kept as [a patch](attempts/deferred-renames.patch). It was ten times faster, but a second, model-run reading found five scripts that
+**The script waits for each rename, copy or removal of a pending path. Its scouts do not.** A wrong guess there costs only cores.
+
+## In scouts
+
+**Problem.** With scouts, such loops were thought to be served already. Those of the thirteen measured ones that rename were fast.
+Three loops that only move files (`bench/loops/renames`) showed otherwise, and one of 24 members adopted no call at all. There were three causes.
+
+| Cause | Now |
+| --- | --- |
+| After `os.rename("out", ...)`, the script's table says that `out` is gone, and its next call says so. A spine that left the turn early had forgotten the path, and described another call. | If a turn found its output removed, a spine assumes that the turn removes it too. |
+| Each operation was a wait, so each member needed a finisher, with a round trip for each. | A scout takes an operation to succeed, if its result is known in advance. So does one that was forked in that very wait. One spine then makes whole turns. |
+| A short attempt that has not started is given up, so that its call can share a unit. A rename is short, and took the member's later legs with it. | Tessel's own tasks are kept if they have readers. |
+
+Only their sum was timed. A first form of the second, which left a scout's first wait as it was, changed nothing by itself.
+
+The share of achievable speed on 32 slots, start-up included: `python -m bench.loops --scripts bench/loops/renames`, three runs in turn on an idle
+32-core AMD EPYC machine, with right output and files. The first three could take 7.7 s, so their start counts for much.
+
+| Loop | Before | After |
+| --- | --- | --- |
+| `archives`: 480 members; rename, copy, remove | Stopped after 17 s. It was serial: 24 members took 21 s on a busy machine | 67, 73, 76% |
+| `printed`: the same, after printing a result | Stopped after 17 s, at the 27th member | 67, 70, 73% |
+| `restarts`: 96 members of five legs, with two renames after each | Stopped after 17 s, near its end | 61, 62, 65% |
+| `glacier_legs`, which also reads between its legs | 63, 68, 69% | 66, 67, 74% |
+
+**Would edits of the table gain more?** They would save the operations' own calls: two or three for each of the user's, here. The three loops
+end 2.5 to 4.9 s after their limit, and a job's start and last wave are part of that, so with tasks of 0.5 s the gain is under 40%. With tasks of minutes it is nothing,
+until the script's rate of calls is the limit. Where there are no scouts, such a loop is still serial. That was not worth the risks below.
+
+## In the script: built, and taken out
+
+This is kept as [a patch](attempts/deferred-renames.patch). It was ten times faster, but a second, model-run reading found five scripts that
 were right with the wait and not without it:
 
 | After the rename, the script | Without the wait |
@@ -11,14 +42,13 @@ were right with the wait and not without it:
 | Writes to an open untracked log that tasks also write | Its lines are in another order, with status 0. |
 
 The wrong guess was that the undo log takes back all that follows. Scripts lean on the wait as a sync, for anything. `tests/pending/cases/effects.txt` now has three of those.
-Scouts get past the wait without removing it, so a next try should drop it only inside them, or make every such later effect wait.
 
-## The attempt
+### The attempt
 
 **Problem.** The script waited for each rename, copy or removal of a task's output. A loop that archives each member's files ran one
 member at a time, and that is how run scripts for compiled models are written. Scouts get past the wait, but only where there are scouts.
 
-## Options
+### Options
 
 | | No wait | No task | Against |
 | --- | --- | --- | --- |
@@ -34,7 +64,7 @@ the rename must then fail at its line. Something has to check that later, in pro
 Operations did once go on without waiting, and that [was taken out](bugs/operations-on-pending-values.md), because lines after a failed one
 stayed done. The undo log has come since. It takes back the script's changes after a failed task, so it does the same here.
 
-## When it still waits
+### When it still waits
 
 - Inside `try`, as before, and in a notebook or a handler, whose lines are not taken back.
 - If only the task can tell the result, as for `shutil.move` to a path that may be a folder.
@@ -44,7 +74,7 @@ stayed done. The undo log has come since. It takes back the script's changes aft
   for such looks. But the log may come in the fortieth member alone, and a script that was right would then have been stopped. Making a new
   file or folder, asking about a folder that is there, and rewriting a declared input do not wait.
 
-## Figures
+### Figures
 
 32 members of 0.5 s on 16 slots and four cores. Each rewrites a declared namelist, and has one output renamed, and another copied and
 removed. The times are from the first call to a barrier, in runs taken in turn, and the archives were equal.

@@ -18,7 +18,7 @@ Each forcing has 1,750 table cases, 300 random programs and the first 31 hazards
 | --- | --- | --- | --- | --- | --- | --- |
 | `hasty` | `2dca680b` | 2,081 | 0 | 42,707 | 367 | 8 |
 | `patient` | `2dca680b` | 2,080 | 1 | 48,173 | 366 | 11 |
-WAITS_ROW
+| `waits` | `2dca680b`, and `1e1f97cc` for the last 595 | 2,081 | 0 | 1,281 | 1,881 | 7, and more on four cores |
 
 `waits` is the weakest: a spine that races the script seldom wins in a case of a few calls. And a forced scout has none of the policy, so
 the hazards also run `unforced`.
@@ -34,7 +34,14 @@ An earlier run of a third of the cases had found two more:
 | Three cases logged a warning twice | To find the loops, the script parsed its own file inside `catch_warnings`. That makes Python forget what it has shown. The first prototype met the same trap in its fork. |
 | A server got messages from calls that were never made | Their worker had [a connection from an earlier call](what-an-attempt-may-trust.md). |
 
-OTHER_RUNS
+## Other runs
+
+| What | Code | Result |
+| --- | --- | --- |
+| 127 hazards, `unforced`, as an account with no privilege | `a5072244` | All pass. |
+| A third of them on each of Python 3.12, 3.13 and 3.14 | `a5072244` | All pass, but for one that used `os.memfd_create`, which that Python lacks. |
+| One test of the gate in 30 on each of those, `hasty` | `a5072244` | All 233 pass. |
+| 1,296 of about 3,700 other tests that run scripts, with `TESSEL_AHEAD=1` | `2dca680b`, `1e1f97cc` | One fails: it expects that `tessel cost` shows no lost time. |
 
 ## What the gate cannot see
 

@@ -29,7 +29,10 @@ CHOSEN = [way for way in os.environ.get("TESSEL_TEST_GATE", "").split(",") if wa
 FORCINGS = "patient", "hasty", "waits"
 GROUPS = "ambient conformance failing pending residue script undeclared view".split()  # noqa: SIM905
 ONE_CASE_IN = 400
-USUAL_HAZARDS = "writes-an-untracked-file", "dates-a-folder", "worker-has-kept", "by-the-script"
+USUAL_HAZARDS = (
+    *("writes-an-untracked-file", "dates-a-folder", "worker-has-kept", "by-the-script"),
+    *("dumps-core", "scripts-process", "then-replaces", "out-of-sight", "upgrades-late"),
+)
 WRONG_TURNS = """@task
 def score(m):
     time.sleep(0.15)

@@ -100,7 +100,7 @@ def exempt(prefix: str) -> None:
 
 
 def watch_installed(folders: Iterable[str]) -> None:
-    """From now on, count the script's and its programs' changes in these. Call it only once."""
+    """Count the script's and its programs' changes in these. The list may only grow."""
     for number, folder in enumerate(folders):
         _library.tessel_log_watch_installed(number, os.fsencode(f"{folder}/"))
 

@@ -11,17 +11,14 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from tessel import undo
-from tessel.intercept import observer
 from tessel.paths.hooks import unwatched
-from tessel.paths.names import parents
 from tessel.protocol import ahead
 from tessel.script.ahead.ending import end_scout, trace
 from tessel.script.ahead.link import AheadLink, ScoutLink, Wait
+from tessel.script.ahead.software import Software
 from tessel.script.start import handlers
 from tessel.usercode import advice
 from tessel.usercode.gating import turns
-from tessel.values import origin
-from tessel.values.software import installed_folders
 
 if TYPE_CHECKING:
     from tessel.script.ahead.forking import Forker
@@ -48,7 +45,7 @@ class Guard:
         self._link: AheadLink = link
         self._forker: Forker | None = None
         self._is_on, self.is_following = True, False
-        self._installed_changes = 0
+        self._software = Software()
         link.role = turns.listener = self
         os.register_at_fork(after_in_child=self._stop_listening)  # A scout's fork skips this.
         try:
@@ -75,9 +72,7 @@ class Guard:
             self._tell("stop_following")
 
     def on_call(self, call: "Call", frame: FrameType) -> int:
-        if self._installed_changes != (count := observer.installed_changes()):
-            # Nothing checks what a task reads of installed software.
-            self._installed_changes = count
+        if self._try(self._software.has_changed):
             self._link.say(ahead.Dismiss())
             self._link.drop_promises()
         kind: int = self._tell("on_call", call, frame)
@@ -131,9 +126,7 @@ class Guard:
     def _load(self) -> "Forker":
         with unwatched, undo.paused():
             from tessel.script.ahead.forking import Forker
-
-            checked = {"/dev", origin.directory, *parents(origin.directory)}
-            observer.watch_installed({*map(os.path.realpath, installed_folders())} - checked)
+        self._software.has_changed()  # It begins to watch.
         self._forker = Forker(self._session, self._link, self._locks)
         return self._forker
 
