@@ -72,7 +72,7 @@ class Twins:
         self._look_at = 0.0
 
     def tick(self, now: float) -> None:
-        for race in [race for race in set(self._races.values()) if not self._is_on(race)]:
+        for race in [race for race in self._all() if not self._is_on(race)]:
             self._call_off(race)
         units, placement = self._underway.units, self._placement
         if now < self._look_at or not self._is_allowed:
@@ -139,7 +139,7 @@ class Twins:
     def on_lost(self, host: Host) -> None:
         """Call before its units are given up. Those that it may keep running stay fenced."""
         self._asked.discard(host)
-        for race in [race for number, race in self._races.items() if number == race.twin.number]:
+        for race in self._all():
             if race.twin.host is host:
                 self._call_off(race)
             elif race.first.host is host and self._is_on(race):
@@ -148,6 +148,9 @@ class Twins:
     @property
     def _is_allowed(self) -> bool:
         return self._forwarding.allows_tours and not self._underway.space.tight
+
+    def _all(self) -> list[_Race]:
+        return [race for number, race in self._races.items() if number == race.twin.number]
 
     def _find_overdue(self, now: float) -> dict[Host, dict[int, float]]:
         """Return, by host and unit, the seconds that make it overdue if it has run for them."""
