@@ -39,6 +39,7 @@ def goes_outside(worker):
 def test_a_fenced_worker_ends_before_its_effect(worker):
     assert fences.put_up(worker.pid)
     assert not goes_outside(worker) and worker.wait() == -signal.SIGKILL
+    assert not fences.take_down(worker.pid)
 
 
 def test_one_that_has_been_outside_cannot_be_fenced(worker):
@@ -49,7 +50,7 @@ def test_one_that_has_been_outside_cannot_be_fenced(worker):
 
 def test_a_fence_can_be_taken_down(worker):
     assert fences.put_up(worker.pid)
-    fences.take_down(worker.pid)
+    assert fences.take_down(worker.pid)
     assert goes_outside(worker)
 
 

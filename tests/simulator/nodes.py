@@ -197,7 +197,7 @@ class Workers:
             if self.goes_outside(call):
                 yield (left := left / 2)
                 if body.is_twin or unit in self._fenced:
-                    return Returned(unit, Cause.KILLED, "met its fence")
+                    return Returned(unit, Cause.KILLED, "met its fence", was_fenced=True)
                 self._exposed.add(unit)
                 self.on_effect(call)
             yield left

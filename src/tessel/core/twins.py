@@ -126,14 +126,15 @@ class Twins:
 
     def on_returned(self, message: Returned) -> bool:
         """Return whether that is all there is to do about it."""
-        if (race := self._races.get(message.unit)) is None:
+        if race := self._races.get(message.unit):
+            if message.cause in (Cause.KILLED, Cause.FELLED, Cause.CRASHED):
+                self._bar(race.first)
+            self._call_off(race, is_final=message.cause is not Cause.RECALLED)
+        unit = self._underway.units.get(message.unit)
+        if not (unit and message.was_fenced and message.cause is Cause.KILLED):
             return False
-        if message.cause in (Cause.KILLED, Cause.FELLED, Cause.CRASHED):
-            self._bar(race.first)
-        self._call_off(race, is_final=message.cause is not Cause.RECALLED)
-        if message.unit == race.twin.number or message.cause is not Cause.KILLED:
-            return False
-        self._commits.squash(race.first)  # It has met the fence, so nobody is to blame.
+        self._bar(unit)
+        self._commits.squash(unit)  # It has met the fence, so nobody is to blame.
         return True
 
     def on_lost(self, host: Host) -> None:

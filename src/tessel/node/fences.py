@@ -11,7 +11,8 @@ import sys
 from collections.abc import Iterator
 
 _TABLE_NAME = "/memfd:tessel-view-"
-_STATE, _IS_EXPOSED, _IS_FENCED = 0, 60, 61  # Offsets.
+_STATE, _IS_EXPOSED, _IS_FENCED, _FATE = 0, 60, 61, 62  # Offsets.
+_ENDS = b"\2"
 _NOTED = 2  # In the state.
 
 
@@ -32,9 +33,12 @@ def has_used_files(pid: int) -> bool:
     return True
 
 
-def take_down(pid: int) -> None:
+def take_down(pid: int) -> bool:
+    """Return False if that comes too late."""
     with contextlib.suppress(OSError), _table(pid) as table:
         os.pwrite(table, b"\0", _IS_FENCED)
+        return os.pread(table, 1, _FATE) != _ENDS
+    return False
 
 
 @contextlib.contextmanager
