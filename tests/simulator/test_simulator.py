@@ -154,6 +154,12 @@ def ignore_machines(patch):
     patch.setattr(Copies, "_short", lambda self, pack, complete: len(complete) < 2)
 
 
+def overlook_copies(patch):
+    """Values are then made again, though nodes that are up have them."""
+    original = Copies.holders
+    patch.setattr(Copies, "holders", lambda self, at: original(self, at) if at % 7 else [])
+
+
 @pytest.mark.parametrize(
     ("plant", "complaint"),
     [
@@ -165,6 +171,7 @@ def ignore_machines(patch):
         (no_fencing, "was replaced wrote to the ledger"),
         (append_whoever_has_left, "known to have gone before done"),
         (ignore_machines, "all copies are on one machine"),
+        (overlook_copies, "a done task ran again"),
     ],
 )
 def test_a_planted_bug_is_caught(plant, complaint, monkeypatch):
