@@ -49,7 +49,22 @@ CPU µs for a call in the script's thread, by the comparison or the profile name
 | Guards that are tested together ask for the directory once | One system call of nine | The budget |
 | The log of copies is written by Tessel's own marshal, and drops are sorted in bulk | Within the noise | Profiles |
 
-RESULTS
+## All together
+
+On an idle machine of 32 cores, three runs in turn with `2dca680b`. The first row ran alone, and the others side by side. All but the first are CPU µs to submit.
+
+| Case | Before | After | Aim |
+| --- | --- | --- | --- |
+| The full-size job's script, 248,000 calls: calls a second | 20,278 / 20,361 / 22,362 | 26,581 / 28,637 / 29,314 | 50,000 |
+| `tiny` | 29.8 / 21.7 / 21.5 | 16.1 / 15.2 / 13.1 | 12, with retirement |
+| `study` | 72.7 / 71.2 / 61.1 | 50.6 / 46.6 / 36.6 | |
+| `loop` | 90.6 / 75.4 / 72.6 | 62.7 / 60.2 / 56.5 | 20 |
+| `stack` | 154 / 154 / 153 | 123 / 123 / 118 | 40, with retirement |
+
+**Every aim is missed.** `stack`'s 12,000 calls include the looks before the first freezing, and the freezing itself.
+
+The cost is flat. In one run of the full-size job's script, on a busy machine, a call took 25 µs from call 20,000 to 100,000, then 23.5 to 500,000, 22.4 to
+one million, 24.7 to two, and 25.5 to three.
 
 ## What is left
 
@@ -58,6 +73,8 @@ handlers of six signals that compiled code may have set. No one call gives all h
 
 A line gets no plan if its call has an array, an object or a nested container, or if it has new paths each time. Nor does it if the script has a file open
 for writing, has loaded a compiled library of its own, or has replaced a library's function. The case `usual` is such a line.
+
+To reach 50,000 calls a second on that machine takes a further 0.57. By the estimates above, only the whole call in C gives that.
 
 ## Wrong guesses
 

@@ -22,7 +22,7 @@ that makes files in the script's process.
 folder's. `intercept/new_files.c` writes them, and stops at any error, so that the general way meets and reports that. A kill leaves each file whole or
 absent, and drafts only in the undo log's folder, which the next run clears. Order is kept: a run ends before each file that is not small.
 
-By `strace`, a file now takes 29 system calls from one rename to the next, and took 76. Those that name the user's folder fell from 33 to 7. The script's
+On an idle machine, `kept` now takes 256 / 280 / 332 µs to retire, and took 612 / 688 / 688. To submit, it still takes about 190. By `strace`, a file now takes 29 system calls from one rename to the next, and took 76. Those that name the user's folder fell from 33 to 7. The script's
 frames for a file that is shown fell from 210 to 90. A script of 4,000 files was killed three times while it published: each file was whole or absent, and
 nothing else lay in the folder. No shared file system was tried.
 
@@ -35,7 +35,7 @@ as 0644. A second reader found that within ten minutes, and the round now reads 
 observer, two fifths in judging the three operations, and a third in the call.
 
 One status now serves all of a change's notes, a file that is kept for earlier tasks is read once and not twice, and a second change before the next call
-asks nothing. That took 920 frames to 764, and 218 system calls to 205. The time did not show it above the noise.
+asks nothing. That took 920 frames to 764, and 218 system calls to 205. On the idle machine the whole fell from 2,758 / 2,847 / 2,879 µs to 2,445 / 2,587 / 2,783.
 
 **Tried and undone:** reading `/proc/self/fd` relative to its descriptor. That is a shorter walk for the kernel, but the preloaded library then resolves that
 descriptor for each name, which added 29 system calls. The budget's test caught it.
