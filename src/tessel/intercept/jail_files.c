@@ -16,17 +16,40 @@
 enum { CHANGED = 'J', HANDED_DOWN = 'K' };
 #define FIRST(entry) (entry)->mtime_ns
 #define LATEST(entry) (entry)->size
+/* Those that have not been rolled back are in a list, since the table only grows. The entry with no
+ * path is its head. */
+#define NEXT_CHANGE(entry) (entry)->inode
+#define EACH_CHANGE(change, first)                                                                 \
+    for (Entry *change = change_at(first), *next;                                                  \
+         change && (next = change_at(NEXT_CHANGE(change)), true); change = next)
 
 enum { LARGEST_COPY_BYTES = 1 << 28, MOST_RECENT = 256 };
 enum { CHANGES_OF_PATH = WRITTEN | COPIED | APPENDED | REMOVED | ABSENT | DATED };
 
+static Entry *change_at(uint64_t link) { return link ? (Entry *)(entries_start() + link - 1) : NULL; }
+
+static uint64_t *changes(void) {
+    static uint64_t none; /* For a table that is full. */
+    Entry *head = find_or_add((char[]){CHANGED, 0});
+    return head ? &NEXT_CHANGE(head) : &none;
+}
+
+/* The scout's programs may do so at the same time. */
+static void list_change(Entry *change) {
+    uint64_t *first = changes(), link = (char *)change - entries_start() + 1;
+    do
+        NEXT_CHANGE(change) = __atomic_load_n(first, __ATOMIC_ACQUIRE);
+    while (!__sync_bool_compare_and_swap(first, NEXT_CHANGE(change), link));
+}
+
 void note_jailed_change(const char *name) {
     char text[PATH_MAX + 1] = {CHANGED};
     strncpy(text + 1, name, PATH_MAX - 1);
-    Entry *entry = find_or_add(text);
+    Entry *entry = *name ? find_or_add(text) : NULL;
     if (entry) {
-        LATEST(entry) = __atomic_add_fetch(jail_clock(), 1, __ATOMIC_ACQ_REL);
-        FIRST(entry) = FIRST(entry) ?: LATEST(entry);
+        uint32_t now = LATEST(entry) = __atomic_add_fetch(jail_clock(), 1, __ATOMIC_ACQ_REL);
+        if (__sync_bool_compare_and_swap(&FIRST(entry), 0, now))
+            list_change(entry);
     }
 }
 
@@ -149,7 +172,7 @@ static bool is_inherited(const Entry *entry) {
     if (*entry->name == '/')
         return entry->flags & (CHANGES_OF_PATH | DIRECT | TRACKED | ABOVE_MARK);
     if (*entry->name == CHANGED)
-        return LATEST(entry);
+        return FIRST(entry);
     return strchr((char[]){HANDED_DOWN, NEW_NAMES, ORIGINAL, SHOWN_MODE, 0}, *entry->name);
 }
 
@@ -166,6 +189,8 @@ int inherit_files(const char *root) {
         Entry *entry = is_inherited(old) ? find_or_add(old->name) : NULL;
         if (entry)
             memcpy(&entry->flags, &old->flags, sizeof(Entry) - offsetof(Entry, flags));
+        if (entry && *entry->name == CHANGED)
+            list_change(entry);
     }
     free(legacy.start);
     legacy.start = NULL;
@@ -196,15 +221,17 @@ static void remove_tree(char *path) {
 /* Paths that were first changed after that reading of the clock show the disk again. */
 void tessel_jail_roll_back(unsigned clock) {
     char private[ROOT_MAX + PATH_MAX], *name = stpcpy(private, view_root());
-    EACH_ENTRY(change, entries_start(), entries_end()) {
-        if (*change->name != CHANGED || FIRST(change) <= clock)
+    EACH_CHANGE(change, __atomic_exchange_n(changes(), 0, __ATOMIC_ACQ_REL)) {
+        if (FIRST(change) <= clock) {
+            list_change(change);
             continue;
+        }
         strcpy(name, change->name + 1);
         remove_tree(private);
         Entry *entry = find_entry(name);
         if (entry)
             entry->flags &= ~CHANGES_OF_PATH;
-        FIRST(change) = LATEST(change) = 0;
+        __atomic_store_n(&FIRST(change), 0, __ATOMIC_RELEASE);
     }
 }
 
@@ -214,8 +241,8 @@ size_t tessel_jail_list_recent(char *text, size_t room, unsigned most) {
     const Entry *recent[MOST_RECENT + 1];
     unsigned count = 0;
     most = most < MOST_RECENT ? most : MOST_RECENT;
-    EACH_ENTRY(change, entries_start(), entries_end()) {
-        if (*change->name != CHANGED || !LATEST(change) || strstr(change->name, "/.tessel-"))
+    EACH_CHANGE(change, __atomic_load_n(changes(), __ATOMIC_ACQUIRE)) {
+        if (strstr(change->name, "/.tessel-"))
             continue;
         unsigned at = count;
         for (; at && LATEST(recent[at - 1]) < LATEST(change); at--)
