@@ -114,7 +114,7 @@ class Ahead:
 
     def saw_open(self, path: str, *, has_object: bool) -> None:
         """`has_object` says that it is by Python's `open`."""
-        if not is_untracked(path):
+        if not (is_untracked(path) or self._disk.is_private):  # A scout never goes back.
             self._held.opened[path] = has_object
 
     def before_call(self) -> None:

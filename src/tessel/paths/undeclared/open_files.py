@@ -36,6 +36,8 @@ class OpenFiles:
         self._names: dict[tuple[Site, str], bool] = {}  # Whether its calls wait for that file.
 
     def saw_open(self, path: str, line: str) -> None:
+        if self._disk.is_private:  # A scout checks no reads, and looking would cost it a tenth.
+            return
         if len(self.paths) >= _CALLS_A_LOOK * 64:
             self._forget_closed(self._link.next_ticket)
         self.paths[path], self._site, self._looks = line, None, 0
