@@ -72,7 +72,7 @@ class Twins:
         self._look_at = 0.0
 
     def tick(self, now: float) -> None:
-        for race in [race for race in set(self._races.values()) if not self._is_on(race)]:
+        for race in [race for race in self._all() if not self._is_on(race)]:
             self._call_off(race)
         units, placement = self._underway.units, self._placement
         if now < self._look_at or not self._is_allowed:
@@ -126,20 +126,21 @@ class Twins:
 
     def on_returned(self, message: Returned) -> bool:
         """Return whether that is all there is to do about it."""
-        if (race := self._races.get(message.unit)) is None:
+        if race := self._races.get(message.unit):
+            if message.cause in (Cause.KILLED, Cause.FELLED, Cause.CRASHED):
+                self._bar(race.first)
+            self._call_off(race, is_final=message.cause is not Cause.RECALLED)
+        unit = self._underway.units.get(message.unit)
+        if not (unit and message.was_fenced and message.cause is Cause.KILLED):
             return False
-        if message.cause in (Cause.KILLED, Cause.FELLED, Cause.CRASHED):
-            self._bar(race.first)
-        self._call_off(race, is_final=message.cause is not Cause.RECALLED)
-        if message.unit == race.twin.number or message.cause is not Cause.KILLED:
-            return False
-        self._commits.squash(race.first)  # It has met the fence, so nobody is to blame.
+        self._bar(unit)
+        self._commits.squash(unit)  # It has met the fence, so nobody is to blame.
         return True
 
     def on_lost(self, host: Host) -> None:
         """Call before its units are given up. Those that it may keep running stay fenced."""
         self._asked.discard(host)
-        for race in [race for number, race in self._races.items() if number == race.twin.number]:
+        for race in self._all():
             if race.twin.host is host:
                 self._call_off(race)
             elif race.first.host is host and self._is_on(race):
@@ -148,6 +149,9 @@ class Twins:
     @property
     def _is_allowed(self) -> bool:
         return self._forwarding.allows_tours and not self._underway.space.tight
+
+    def _all(self) -> list[_Race]:
+        return [race for number, race in self._races.items() if number == race.twin.number]
 
     def _find_overdue(self, now: float) -> dict[Host, dict[int, float]]:
         """Return, by host and unit, the seconds that make it overdue if it has run for them."""
