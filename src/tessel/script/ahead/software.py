@@ -21,7 +21,7 @@ class Software:
         """Whether the script or one of its programs has written there since the last question."""
         if self._search_path != sys.path:
             self._watch()
-        earlier, self._changes = self._changes, observer.installed_changes()
+        earlier, self._changes = self._changes, int(observer.installed_changes())
         return earlier != self._changes
 
     def _watch(self) -> None:
