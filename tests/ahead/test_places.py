@@ -10,7 +10,8 @@ from tessel.script.ahead.frames import outside_tessel
 from tessel.script.ahead.habits import Habit, Record, Rung
 from tessel.script.ahead.roles import catcher_of
 from tessel.script.ahead.stack import Stack
-from tessel.usercode.gating import loader, sources, turns
+from tessel.script.gating import loader
+from tessel.usercode.gating import sources, turns
 
 
 class Skip(BaseException):

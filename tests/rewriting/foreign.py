@@ -12,7 +12,8 @@ import json
 import sys
 import unittest
 
-from tessel.usercode.gating import _hooks, gate, loader  # noqa: F401
+from tessel.script.gating import gate, loader  # noqa: F401
+from tessel.usercode.gating import _hooks
 
 result, modules, runner, *arguments = sys.argv[1:]
 outcomes, rewritten = {}, []

@@ -2,7 +2,7 @@
 
 import ast
 
-from tessel.usercode.gating import loader
+from tessel.script.gating import loader
 
 LOOP = """
 import math

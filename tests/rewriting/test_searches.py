@@ -7,7 +7,7 @@ from tests.support.scripts import SCRIPT, write_files
 LOOP = """
     import networkx as nx, numpy as np
     from tessel import ReadWrite, task
-    from tessel.usercode.gating import kinds
+    from tessel.script.gating import kinds
     class Mark:
         pass
     @task

@@ -27,7 +27,7 @@ from tessel.paths.held import Handle, Held
 from tessel.undo import Unwritten
 from tessel.undo.choices import named
 from tessel.undo.files import is_within, outputs
-from tessel.usercode.gating import loader
+from tessel.values import origin
 from tessel.values.untracked import is_untracked
 
 _NO_CLEANUPS: Around = []
@@ -87,7 +87,7 @@ class Ahead:
         self._disk.before_change()
         if os.path.isfile(path):
             self._disk.siblings.before_update(path)
-            if loader.has_script and (self._run.has_given_up or not access(path, os.R_OK)):
+            if origin.has_script and (self._run.has_given_up or not access(path, os.R_OK)):
                 self._before_loss(path)
         self._wait_if_keeping()
         self._note_if_ahead()
@@ -98,7 +98,7 @@ class Ahead:
         self._held.has_changed = bool(self._held.open)
         if self._released >= self._link.next_ticket:
             self._run.mark(0)  # Until the next call, there is nothing to go back to.
-        elif loader.has_script:
+        elif origin.has_script:
             self._note_tidying(self._cleanups.calls_served(sys._getframe()), path)
             for ending in filter(None, (self._latest, self._ended)):
                 if any(each.path == path for each in ending.unwritten):
@@ -125,14 +125,14 @@ class Ahead:
             around = self._cleanups.before_call(ticket, sys._getframe(1))
         if sys.exception() is None and not self._ended:
             self._went_on = ticket
-        if held.earlier and loader.has_script:
+        if held.earlier and origin.has_script:
             held.take_over_earlier()
         if held.open or held.opened:
             held.before_call(ticket, around)
             self._last_call = ticket, self._cleanups.line_of(sys._getframe(1))
             if held.open and not self._has_run_ahead:  # A write to one raises no event.
                 self._set_ahead(True)
-            for handle in () if loader.has_script else held.open.values():
+            for handle in () if origin.has_script else held.open.values():
                 if not (handle in self._open_at_call or is_within(handle.path, self._shells_own)):
                     self._open_at_call[handle] = handle.stamp()
                     # A write to a mapping, or to a library's cache, would not show.
@@ -141,7 +141,7 @@ class Ahead:
         self._cell_has_calls = True
         if self._tidying:
             self._note_tidying([], "")
-        if loader.has_script:  # A notebook or a test runner goes on after a failure.
+        if origin.has_script:  # A notebook or a test runner goes on after a failure.
             self._run.mark(2 * ticket)
 
     def saw_raise(self, ticket: int) -> None:
@@ -170,7 +170,7 @@ class Ahead:
 
     def go_back(self, ticket: int) -> set[str] | None:
         """This task's failure ends the run. Return what keeps a later change: None for all."""
-        if not loader.has_script:
+        if not origin.has_script:
             return None
         if ticket < self._released:
             if self._has_run_ahead:
@@ -270,7 +270,7 @@ class Ahead:
 
     def _begin_ending(self) -> _Ending:
         ticket, held = self._link.next_ticket, self._held
-        if loader.has_script:
+        if origin.has_script:
             self._run.mark(2 * ticket - 1)
         if held.open or held.opened:
             held.look(ticket, [])

@@ -17,7 +17,8 @@ from typing import TYPE_CHECKING, Any
 
 from tessel.client.future import pending_version
 from tessel.script import mapping
-from tessel.usercode.gating import kinds, originals, path_flow
+from tessel.script.gating import kinds, originals
+from tessel.usercode.gating import path_flow
 from tessel.usercode.gating.syntax import NAME
 from tessel.usercode.modes import Mode
 from tessel.values.errors import Unfit

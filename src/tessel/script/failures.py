@@ -21,8 +21,8 @@ from tessel.client.link import JobStopped, Link
 from tessel.protocol.script import Report
 from tessel.usercode import unsent
 from tessel.usercode.catchers import TooLateToCatch
-from tessel.usercode.gating import loader
 from tessel.usercode.sites import Sites, Split
+from tessel.values import origin
 from tessel.values.errors import CannotTravel, TaskMisuse, Unfit, met
 from tessel.values.report import read_report
 
@@ -162,7 +162,7 @@ class Failures:
                 self.dismiss(later for later in split.logs if later > ticket)
             if is_fatal:
                 self._fatal.add(ticket)
-            elif is_late and loader.has_script:  # Compiled code may swallow it, as `hasattr` does.
+            elif is_late and origin.has_script:  # Compiled code may swallow it, as `hasattr` does.
                 self._stray.add(ticket)
             else:
                 self.raised.append(ticket)
@@ -257,7 +257,7 @@ class Failures:
 
     def _let_stand(self, report: Report) -> None:
         """The line's other failures go with it, or a loop would wait for the heads for each."""
-        if self.may_stand and loader.has_script and report.ticket not in self._standing:
+        if self.may_stand and origin.has_script and report.ticket not in self._standing:
             with self._lock:
                 tickets = [report.ticket, *self._by_site.pop(report.site, ())]
             self._link.let_stand(tickets)

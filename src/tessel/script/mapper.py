@@ -7,9 +7,10 @@ from typing import TYPE_CHECKING, Any
 
 from tessel.client.link import Link
 from tessel.script.failures import Failures
+from tessel.script.gating import loader
 from tessel.script.mapping import Callee
 from tessel.script.printing.output import Output
-from tessel.usercode.gating import loader, sources
+from tessel.usercode.gating import sources
 from tessel.usercode.sites import Sites
 
 if TYPE_CHECKING:

@@ -16,15 +16,14 @@ from tessel.cpython._stack import operands
 from tessel.cpython.depths import depths_of
 from tessel.cpython.splicing import identity_tests
 from tessel.paths.hooks import listen, unwatched
-from tessel.usercode.gating import loader
-from tessel.values import identity
+from tessel.values import identity, origin
 from tessel.values.modules import is_user_file
 
 
 @functools.cache
 def watch() -> None:
     listen({"exec": _before_exec, "sys.settrace": _before_other_tracer})
-    for item in () if loader.has_script else gc.get_objects():
+    for item in () if origin.has_script else gc.get_objects():
         is_users = type(item) is FunctionType and _is_users(item.__code__)
         if is_users and (code := identity.watch_all(item.__code__)) is not item.__code__:
             item.__code__ = code
@@ -38,13 +37,13 @@ def watch() -> None:
 def _may_go_on(frame: FrameType) -> bool:
     """The script's first frame is left where it is, since Tessel runs the rest with a gate."""
     is_top = frame.f_code.co_name == "<module>" and frame.f_globals.get("__name__") == "__main__"
-    return not (loader.has_script and is_top)
+    return not (origin.has_script and is_top)
 
 
 def _is_users(code: CodeType) -> bool:
     """Under a script, code with no file is mostly what a library has generated."""
     file = code.co_filename
-    return is_user_file(file) and not (loader.has_script and file.startswith("<"))
+    return is_user_file(file) and not (origin.has_script and file.startswith("<"))
 
 
 def _before_exec(arguments: tuple[Any, ...]) -> None:

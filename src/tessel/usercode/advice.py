@@ -94,7 +94,7 @@ def diagnose(frame: FrameType) -> Advice | None:
         if any(name.startswith(f"tessel.{start}") for name in names):
             is_librarys = advice is _CALL and not all(name.startswith("tessel.") for name in names)
             return _LIBRARY if is_librarys else advice
-    if any(name.startswith("tessel.usercode.gating.gate.returned") for name in names):
+    if any(name.startswith("tessel.script.gating.gate.returned") for name in names):
         return _LIBRARY
     return _BRANCH if _is_in_test(frame) else _USE
 

@@ -27,6 +27,8 @@ started_ns = time.time_ns() - 10**7  #: No later file is older, though files' ti
 is_reusable = False
 #: Whether the script is the cells of an IPython shell, which shows rich output.
 has_shell = False
+#: Whether Tessel runs a script, and is not a guest in another program.
+has_script = False
 
 
 def added_variables() -> dict[str, str]:

@@ -5,8 +5,6 @@ They are part of those formats. A module that a value can name keeps its name he
 
 STORED = {
     "tessel.objects.layout": "tessel.script.layout",
-    "tessel.usercode.gating.gate": "tessel.script.gating.gate",
-    "tessel.usercode.gating.loader": "tessel.script.gating.loader",
     "tessel.usercode.modes": "tessel.script.modes",
 }
 MODULES = {stored: module for module, stored in STORED.items()}

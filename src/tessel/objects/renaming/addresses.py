@@ -28,8 +28,8 @@ from tessel.objects.containers import module_of
 from tessel.objects.renaming import _heap, _holders, numbers
 from tessel.objects.renaming.census import census, owner_of
 from tessel.objects.renaming.memory import Block, is_array, layout_of
-from tessel.usercode.gating import kinds
 from tessel.usercode.gating.syntax import NAME
+from tessel.usercode.gating.used import libraries_used
 from tessel.values.by_class import ByClass
 from tessel.values.reducers import is_compiled_class
 
@@ -94,7 +94,7 @@ def _are_in_memory(arrays: list[Any], members: list[object]) -> bool:
 
 def _search(arrays: list[Any], members: list[object]) -> list[Any]:
     """A whole search takes a tenth of a second, so it is made once for each library function."""
-    is_whole = (uses := len(kinds.libraries_used)) not in _searched_for
+    is_whole = (uses := len(libraries_used)) not in _searched_for
     namespaces, passed_over = _scope(is_whole, uses, len(sys.modules))
     roots = [_heap.running(), *namespaces]
     objects = (
@@ -122,7 +122,7 @@ def _search(arrays: list[Any], members: list[object]) -> list[Any]:
 def _scope(is_whole: bool, uses: int, module_count: int) -> tuple[list[Any], set[str]]:
     """Return the namespaces to start from, and the packages whose variables to leave out."""
     modules = {name: parts for name, parts in packages.modules().items() if name != _OWN}
-    used = packages.used_by({package for package, _ in [*kinds.libraries_used]})
+    used = packages.used_by({package for package, _ in [*libraries_used]})
     namespaces = [
         names
         for package, parts in modules.items()

@@ -9,7 +9,9 @@ from collections.abc import Iterator
 from types import ModuleType
 from typing import Any
 
-from tessel.usercode.gating import loader, sources, syntax
+from tessel.script.gating import loader
+from tessel.usercode.gating import sources, syntax
+from tessel.values import origin
 from tessel.values.modules import is_user_module
 
 Function = ast.FunctionDef | ast.Lambda
@@ -155,14 +157,14 @@ class Text:
 
 def text_with(*files: str) -> Text:
     """A notebook's other cells are not among the texts, so its globals say what they imported."""
-    names = [] if loader.has_script else [*vars(sys.modules["__main__"]).items()]
+    names = [] if origin.has_script else [*vars(sys.modules["__main__"]).items()]
     imports = tuple((name, each.__name__) for name, each in names if type(each) is ModuleType)
     return _text_of(frozenset([*files, *sources.texts, *_files(len(sys.modules))]), imports)
 
 
 @functools.lru_cache(maxsize=1)
 def _files(module_count: int) -> list[str]:
-    return [str(module.__file__) for module in loader.users_modules()] if loader.has_script else []
+    return [str(module.__file__) for module in loader.users_modules()] if origin.has_script else []
 
 
 @functools.lru_cache(maxsize=1)

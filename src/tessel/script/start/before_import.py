@@ -11,8 +11,9 @@ from typing import Any
 from tessel.ambient import compiled, data, patches, twisters
 from tessel.ambient.generators import GENERATORS, watchers
 from tessel.script.ambient.installed import early
-from tessel.usercode.gating import loader, sources
-from tessel.usercode.gating.notices import changed_table
+from tessel.script.gating import loader
+from tessel.script.gating.notices import changed_table
+from tessel.usercode.gating import sources
 from tessel.values.modules import is_user_file
 
 #: Each can bring back a saved state, which looks as if nobody had seeded it.

@@ -133,9 +133,9 @@ def gate_notebook() -> None:
 
     if shell := ipython():
         from tessel.script.ambient.installed import watching
+        from tessel.script.gating import loader
+        from tessel.script.gating.cells import gate_compiler
         from tessel.script.start import magics
-        from tessel.usercode.gating import loader
-        from tessel.usercode.gating.cells import gate_compiler
 
         before_import.catch_up_with_cells(shell.user_global_ns)
         watching.watch_settings()

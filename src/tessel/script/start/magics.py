@@ -18,7 +18,8 @@ from typing import Any
 
 from tessel.cpython import native
 from tessel.paths.hooks import listen, watched
-from tessel.usercode.gating import _hooks, gate, loader, originals, sources
+from tessel.script.gating import gate, loader, originals
+from tessel.usercode.gating import _hooks, sources
 from tessel.values.modules import is_tessel_file
 
 _LOADS = "LOAD_NAME", "LOAD_GLOBAL"

@@ -17,6 +17,7 @@ from tessel.client.options import RunOptions
 from tessel.script import engine
 from tessel.script.start import startup
 from tessel.system import hash_seed
+from tessel.values import origin
 
 _OWN_FOLDER = os.path.dirname(tessel.__file__) + os.sep
 _PRELOADED = "TESSEL_PRELOADED"
@@ -45,13 +46,13 @@ def run(options: RunOptions, on_start: Callable[[], None] = lambda: None) -> NoR
     on_start()
 
     def execute() -> None:
-        from tessel.usercode.gating import loader
+        from tessel.script.gating import loader
 
         tree = loader.parse(file, data)
         if is_inline:
             exec(compile(tree, file, "exec", dont_inherit=True), vars(main))
         else:
-            loader.has_script = True
+            origin.has_script = True
             loader.gate_imports()
             loader.add_gate(vars(main))
             exec(loader.compile_gated(tree, file, whole=tree), vars(main))

@@ -13,7 +13,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from tessel.objects.containers import is_users_class
-from tessel.usercode.gating import loader
+from tessel.script.gating import loader
 from tessel.values.finalizers import flush_open_files
 from tessel.values.nodes import ATOMS
 

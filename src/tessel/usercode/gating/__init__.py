@@ -1,1 +1,1 @@
-"""Rewriting the user's code, so that futures don't give themselves away."""
+"""The user's text and syntax, and the hooks that packages below `script.gating` use too."""

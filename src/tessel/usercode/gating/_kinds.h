@@ -79,7 +79,7 @@ static int learn(Facts *facts, const void *key, const char *question, PyObject *
     if (!Py_IsInitialized()) { /* The interpreter is ending, and the job has ended. */
         return 0;
     }
-    PyObject *answer = call_python("tessel.usercode.gating.kinds", question, &subject, 1);
+    PyObject *answer = call_python("tessel.script.gating.kinds", question, &subject, 1);
     if (answer == NULL) {
         return -1;
     }

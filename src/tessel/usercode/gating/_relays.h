@@ -12,7 +12,7 @@ static PyObject *marker, *func_name, *partial_class;
 static Exposure *exposure;
 
 static PyObject *ask_gate(const char *name, PyObject *const *args, size_t count) {
-    return call_python("tessel.usercode.gating.gate", name, args, count);
+    return call_python("tessel.script.gating.gate", name, args, count);
 }
 
 static inline int is_gated(PyObject *names) { return PyDict_Contains(names, marker) > 0; }

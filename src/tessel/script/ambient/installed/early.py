@@ -21,7 +21,7 @@ from tessel.ambient.installed.surveys import Survey
 from tessel.intercept import observer
 from tessel.paths.hooks import unwatched
 from tessel.script.ambient.installed import history, watching
-from tessel.usercode.gating.library_calls import Places, chain
+from tessel.script.gating.library_calls import Places, chain
 from tessel.values.errors import CannotTravel
 
 _LITERAL = (

@@ -7,7 +7,8 @@ from typing import Any
 
 from tessel.ambient.installed import packages, surveys, wholeness
 from tessel.script.ambient.installed import lending
-from tessel.usercode.gating import loader, sources
+from tessel.script.gating import loader
+from tessel.usercode.gating import sources
 from tessel.values import codec, compare, finalizers, quantities, tensors, wrapped
 from tessel.values.encoder import Encoder
 

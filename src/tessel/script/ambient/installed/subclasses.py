@@ -14,7 +14,7 @@ from tessel.ambient.installed import packages, ways
 from tessel.ambient.installed.steps import CALL
 from tessel.ambient.installed.surveys import Survey
 from tessel.script.ambient.installed import history
-from tessel.usercode.gating import loader
+from tessel.script.gating import loader
 from tessel.values.modules import is_user_class
 
 _REGISTRIES = dict, collections.OrderedDict, list

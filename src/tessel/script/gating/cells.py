@@ -7,7 +7,7 @@ import ast
 import types
 from typing import Any
 
-from tessel.usercode.gating import loader
+from tessel.script.gating import loader
 from tessel.usercode.gating.syntax import imported_names
 
 

@@ -23,9 +23,10 @@ from tessel.client.future import Future, is_settled
 from tessel.client.future import value_of as known
 from tessel.cpython import _stack, native
 from tessel.script import applying, engine, exhausting
+from tessel.script.gating import hidden, kinds, notices, originals, text
 from tessel.script.lifting.path_table import ROWS
 from tessel.script.lifting.paths import WAIT
-from tessel.usercode.gating import _hooks, hidden, kinds, notices, originals, text
+from tessel.usercode.gating import _hooks
 from tessel.usercode.gating._hooks import holds_stand_ins
 
 if TYPE_CHECKING:

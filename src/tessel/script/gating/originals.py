@@ -12,7 +12,8 @@ import warnings
 from types import CodeType
 from typing import Any
 
-from tessel.usercode.gating import code_cache, sources
+from tessel.script.gating import code_cache
+from tessel.usercode.gating import sources
 from tessel.usercode.gating._hooks import Hook
 from tessel.usercode.gating.path_flow import verb
 from tessel.values import hooks

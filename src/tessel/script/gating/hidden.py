@@ -11,7 +11,7 @@ from typing import Any
 
 from tessel.client.future import Future
 from tessel.cpython import native
-from tessel.usercode.gating import kinds
+from tessel.script.gating import kinds
 from tessel.usercode.gating.syntax import NAME
 from tessel.values.by_class import ByClass
 

@@ -19,7 +19,7 @@ from tessel.ambient import data, patches
 from tessel.ambient.installed import packages
 from tessel.ambient.libraries import SETTERS
 from tessel.script.ambient.installed.hooks import decorating
-from tessel.usercode.gating import kinds, originals
+from tessel.script.gating import kinds, originals
 from tessel.usercode.gating.syntax import calling, fields, nodes_of, placed, root_name
 from tessel.values import hooks
 

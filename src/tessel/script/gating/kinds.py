@@ -43,6 +43,7 @@ from tessel.usercode.gating._hooks import (
     TEXT,
     TRAP,
 )
+from tessel.usercode.gating.used import libraries_used
 
 _STAND_IN = FUTURE | TRAP
 _LIBRARY = _STAND_IN | CONTAINER | OBJECT | ITERATOR
@@ -100,8 +101,6 @@ _PYTHONS_CLASSES = frozenset(map(id, (*vars(builtins).values(), *vars(types).val
 _OS_WRAPPERS = "tessel.paths.hooks"
 _FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.BuiltinFunctionType
 _watched: dict[int, weakref.ref[Any]] = {}
-#: The package and name of each installed function and class that the script has used.
-libraries_used: set[tuple[str, str]] = set()
 _name_of = vars(type)["__qualname__"].__get__
 
 

@@ -47,6 +47,6 @@ def cached(file: str, text: str, form: str, make: Callable[[], CodeType]) -> Cod
 def _rewriter() -> int:
     """Stand for the version of the files that decide on hooks, in a working copy too."""
     root = Path(__file__).parents[2]
-    folders = "usercode/gating", "script/lifting", "ambient"
+    folders = "usercode/gating", "script/gating", "script/lifting", "ambient"
     files = sorted(file for folder in folders for file in (root / folder).glob("*.py"))
     return xxhash.xxh3_128_intdigest(b"".join(map(Path.read_bytes, files)))

@@ -27,8 +27,8 @@ import sys
 from collections.abc import Callable, Collection
 from typing import Any
 
+from tessel.script.gating import numbers
 from tessel.script.lifting.path_table import CALLED_BARE
-from tessel.usercode.gating import numbers
 from tessel.usercode.gating.syntax import Placeholder, hooked, nodes_of, placed, placeholder
 
 #: Expressions that cannot give a future, though they may hold some.

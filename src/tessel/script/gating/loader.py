@@ -19,27 +19,15 @@ from tessel.ambient import workdir
 from tessel.objects.renaming.pointers import watch_dicts
 from tessel.paths.hooks import unwatched
 from tessel.script.ambient.installed import hooks as library_hooks
+from tessel.script.gating import code_cache, empties, library_calls, notices, originals
+from tessel.script.gating.rewrite import rewrite
 from tessel.system import own_threads
-from tessel.usercode.gating import (
-    _hooks,
-    code_cache,
-    empties,
-    entries,
-    library_calls,
-    looks,
-    notices,
-    originals,
-    sources,
-    turns,
-)
-from tessel.usercode.gating.rewrite import rewrite
+from tessel.usercode.gating import _hooks, entries, looks, sources, turns
 from tessel.usercode.gating.syntax import NAME, hook_name, imported_names
-from tessel.values import after_import, hooks, identity
+from tessel.values import after_import, hooks, identity, origin
 from tessel.values.modules import is_user_module
 
 _ungated: set[CodeType] = set()  # Code that was already loaded when the gate came.
-#: Whether Tessel runs a script here, and is not a guest in another program.
-has_script = False
 
 
 def put_hooks(tree: ast.AST, imported: Collection[str], module: ast.Module | None = None) -> None:
@@ -214,7 +202,7 @@ def users_modules() -> list[types.ModuleType]:
 
 @functools.lru_cache(maxsize=1)
 def _survey(module_count: int) -> tuple[list[str], list[str]]:
-    files = [str(module.__file__) for module in users_modules()] if has_script else []
+    files = [str(module.__file__) for module in users_modules()] if origin.has_script else []
     names = {name for file in files for name in sources.imports_at_load(file)}
     loaded = [(name, sys.modules.get(name)) for name in sorted(names)]
     libraries = [n for n, m in loaded if type(m) is types.ModuleType and not is_user_module(m)]

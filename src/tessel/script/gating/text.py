@@ -7,8 +7,8 @@ import weakref
 from types import CodeType, FrameType
 from typing import Any
 
-from tessel.usercode.gating import loader
-from tessel.usercode.gating.originals import FUTURE_FLAGS
+from tessel.script.gating import loader
+from tessel.script.gating.originals import FUTURE_FLAGS
 
 #: The text and mode of each code object that the user's code has made with `compile`.
 _compiled: weakref.WeakKeyDictionary[CodeType, tuple[str | bytes, str]]
