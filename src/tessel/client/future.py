@@ -45,6 +45,13 @@ def is_settled(future: Future) -> bool:
     return not future._tessel_version and future._tessel_value is not PENDING
 
 
+def unwrap(item: Any) -> Any:
+    """Return what a future already stands for, without waiting."""
+    while type(item) is Future and item._tessel_value is not PENDING:
+        item = item._tessel_value
+    return item
+
+
 def value_of(item: Any) -> Any:
     """Return a future's value, waiting if need be. Anything else is returned as it is."""
     while type(item) is Future:

@@ -17,8 +17,8 @@ from typing import Any
 from tessel.client._future import is_plain_data
 from tessel.client.future import PENDING, Future, get_value, get_version
 from tessel.cpython import native
+from tessel.usercode.classes import is_users_class, members_of
 from tessel.usercode.gating._hooks import reaches_stand_ins
-from tessel.usercode.gating.sources import is_users
 from tessel.values.by_class import ByClass
 from tessel.values.nodes import ATOMS
 
@@ -30,14 +30,12 @@ _SHAPES: list[tuple[Any, int]] = [(list, _LIST), (collections.deque, _LIST), (di
 _SHAPES += [(tuple, _TUPLE), (_DICT_VIEWS, _VIEW), (set, _SET), (frozenset, _SET)]
 # A compiled method, as `scores.get`, gives a library whatever its object holds.
 _SHAPES += [((types.BuiltinMethodType, types.MethodWrapperType), _METHOD)]
-_HEAP_TYPE = 1 << 9
-_members = vars(type)["__dict__"].__get__
 
 
 def shape_of(cls: type) -> int:
     """Say how to look inside a class's instances. None of the user's code runs."""
     bases = type.__getattribute__(cls, "__mro__")
-    if issubclass(cls, str | bytes) or any("__fspath__" in _members(base) for base in bases):
+    if issubclass(cls, str | bytes) or any("__fspath__" in members_of(base) for base in bases):
         return PATH
     for base, shape in _SHAPES:
         if issubclass(cls, base):
@@ -48,21 +46,9 @@ def shape_of(cls: type) -> int:
 _kind = ByClass(shape_of)
 
 
-def module_of(cls: type) -> str:
-    is_static = not type.__getattribute__(cls, "__flags__") & _HEAP_TYPE
-    name = cls.__module__ if is_static else _members(cls).get("__module__")
-    return name if type(name) is str else ""
-
-
-def is_users_class(cls: type) -> bool:
-    module = sys.modules.get(name := module_of(cls))
-    file = vars(module).get("__file__") if isinstance(module, types.ModuleType) else None
-    return name == "__main__" or is_users(file or "<frozen>")
-
-
 def _fields(instance: object) -> dict[str, Any]:
     found = {}
-    for members in map(_members, type(instance).__mro__):
+    for members in map(members_of, type(instance).__mro__):
         for name, slot in members.items() if "__slots__" in members else ():
             if type(slot) is types.MemberDescriptorType:
                 with contextlib.suppress(AttributeError):

@@ -18,7 +18,6 @@ from stat import S_ISDIR, S_ISLNK, S_ISREG
 from typing import Any
 
 from tessel.client.link import Link
-from tessel.objects.containers import is_users_class
 from tessel.paths import databases, rights
 from tessel.paths.disk import Disk
 from tessel.paths.grounds import Grounds
@@ -67,6 +66,7 @@ from tessel.trees.tree import (
     walk,
 )
 from tessel.undo import is_placeholder
+from tessel.usercode.classes import is_users_class
 from tessel.values import origin
 from tessel.values._marshal import dumps
 from tessel.values.nodes import ATOMS

@@ -14,8 +14,8 @@ from typing import Any
 
 import numpy as np
 
-from tessel.objects.containers import is_users_class
 from tessel.paths.describe import is_pandas_column
+from tessel.usercode.classes import is_users_class
 from tessel.values.marks import Apply
 
 

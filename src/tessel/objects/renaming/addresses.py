@@ -24,10 +24,10 @@ import numpy as np
 
 from tessel.ambient.installed import packages, surveys
 from tessel.cpython import _births, native
-from tessel.objects.containers import module_of
 from tessel.objects.renaming import _heap, _holders, numbers
 from tessel.objects.renaming.census import census, owner_of
 from tessel.objects.renaming.memory import Block, is_array, layout_of
+from tessel.usercode.classes import module_of
 from tessel.usercode.gating.syntax import NAME
 from tessel.usercode.gating.used import libraries_used
 from tessel.values.by_class import ByClass

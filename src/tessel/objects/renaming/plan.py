@@ -12,13 +12,12 @@ in one new cell, so that the task sees them alias as they do in the script.
 
 import itertools
 import operator
-import types
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
-from tessel.client.future import PENDING, Future, pending_version
+from tessel.client.future import PENDING, Future, pending_version, unwrap
 from tessel.cpython import native
 from tessel.objects.layout import Layout
 from tessel.objects.renaming.cell import Cell, Held
@@ -28,17 +27,12 @@ from tessel.objects.renaming.passing import passing_views
 from tessel.objects.renaming.trap import disarm
 from tessel.usercode.modes import Mode
 from tessel.values.builtin import identity
-from tessel.values.by_class import ByClass
 from tessel.values.definitions import last
 from tessel.values.errors import CannotTravel
+from tessel.values.fixed import is_fixed
 from tessel.values.marks import Apply, Blank, Recorder, Ref, can_blank
 from tessel.values.members import members
 
-_FIXED = {bool, int, float, complex, str, bytes, range, tuple, frozenset, types.NoneType}
-_FIXED |= {types.ModuleType, types.FunctionType, types.BuiltinFunctionType}
-_FIXED_FAMILIES = {("builtins", "type"), ("enum", "Enum"), ("numpy", "generic"), ("numpy", "dtype")}
-_FIXED_FAMILIES |= {("pathlib", "PurePath"), ("pathlib._local", "PurePath"), ("datetime", "date")}
-_FIXED_FAMILIES |= {("datetime", "timedelta"), ("decimal", "Decimal"), ("fractions", "Fraction")}
 _new, _trap_classes = tuple.__new__, native.real_types
 
 
@@ -64,24 +58,6 @@ class NeedsCell(Replan):
 class Aliased(Replan):
     def __init__(self, *readers: object) -> None:
         self.readers = readers
-
-
-def unwrap(item: Any) -> Any:
-    """Return what a future already stands for, without waiting."""
-    while type(item) is Future and item._tessel_value is not PENDING:
-        item = item._tessel_value
-    return item
-
-
-def is_fixed(item: object) -> bool:
-    """Say whether this is something that no task can change, or that the whole process shares."""
-    return _fixed[type(item)]
-
-
-@ByClass
-def _fixed(cls: type) -> bool:
-    names = {(base.__module__, base.__name__) for base in cls.__mro__}
-    return cls in _FIXED or not names.isdisjoint(_FIXED_FAMILIES)
 
 
 class Reader:

@@ -25,6 +25,7 @@ from tessel.objects import containers
 from tessel.script import applying
 from tessel.script.ambient.installed import hooks as library_hooks
 from tessel.script.lifting.path_table import ROWS, STARTERS
+from tessel.usercode import classes
 from tessel.usercode.gating import _hooks
 from tessel.usercode.gating._hooks import (
     ALWAYS,
@@ -112,7 +113,7 @@ def of_class(cls: type) -> int:
         kind |= KEEPS_FUTURES | JOINS
     elif _is_foreign_class(cls):
         kind |= FOREIGN
-        libraries_used.add((containers.module_of(cls).partition(".")[0], _name_of(cls)))
+        libraries_used.add((classes.module_of(cls).partition(".")[0], _name_of(cls)))
     if cls is list or cls is tuple:
         kind |= SEQUENCE | JOINS
     return kind | JOINS if cls is int else kind
@@ -138,7 +139,7 @@ def of_holder(cls: type) -> int:
     _watch(cls)
     if cls is Future or any(cls is trap for trap in native.real_types):
         return FUTURE if cls is Future else TRAP
-    if (containers.module_of(cls), _name_of(cls)) == ("numpy", "ndarray"):
+    if (classes.module_of(cls), _name_of(cls)) == ("numpy", "ndarray"):
         return OBJECT
     return CONTAINER if may_hide(cls) else 0
 
@@ -147,8 +148,8 @@ def may_hide(cls: type) -> bool:
     """Say whether a library's own lists and dicts may lie behind its instances; see `hidden`."""
     if cls is list or cls is dict or cls is tuple:
         return True
-    package = containers.module_of(cls).partition(".")[0]
-    if package in _KNOWN_PACKAGES or package in _ONLOOKERS or containers.is_users_class(cls):
+    package = classes.module_of(cls).partition(".")[0]
+    if package in _KNOWN_PACKAGES or package in _ONLOOKERS or classes.is_users_class(cls):
         return False
     return not any(cls is trap for trap in native.real_types)
 
@@ -202,7 +203,7 @@ def _is_foreign(function: Any, package: str) -> bool:
 def _is_foreign_class(cls: type) -> bool:
     if cls is library_hooks._Owner:  # It passes an assignment on to a library.
         return True
-    if (package := containers.module_of(cls).partition(".")[0]) == "builtins":
+    if (package := classes.module_of(cls).partition(".")[0]) == "builtins":
         return id(cls) not in _PYTHONS_CLASSES  # It may only have failed to name its module.
     return package not in _KNOWN_PACKAGES
 
@@ -232,8 +233,8 @@ def keeps_futures(cls: type) -> bool:
         and cls is not object
         and all(
             id(base) in _PLAIN
-            or containers.module_of(base) in ("typing", "abc")
-            or containers.is_users_class(base)
+            or classes.module_of(base) in ("typing", "abc")
+            or classes.is_users_class(base)
             for base in type.__getattribute__(real, "__mro__")
         )
     )
@@ -249,9 +250,9 @@ def package_of(function: Any) -> str:
     if cls is _FUNCTION or (is_builtin(function) and function.__module__):
         module = function.__module__
     elif is_builtin(function):
-        module = containers.module_of(type(function.__self__))
+        module = classes.module_of(type(function.__self__))
     else:
-        module = containers.module_of(function if issubclass(cls, type) else cls)
+        module = classes.module_of(function if issubclass(cls, type) else cls)
     return module.partition(".")[0] if type(module) is str else ""
 
 
@@ -259,7 +260,7 @@ def may_open_files(function: Any) -> bool:
     """Say whether a function might open a path in a way that `tessel.paths` cannot see."""
     package = package_of(function)
     cls = type(function)
-    if package == "tessel" and (cls is _FUNCTION or containers.module_of(cls) == _OS_WRAPPERS):
+    if package == "tessel" and (cls is _FUNCTION or classes.module_of(cls) == _OS_WRAPPERS):
         return False  # Tessel's own functions know which paths are pending.
     if package == "numpy":
         return bool(_NUMPYS_FILES.search(f"{cls.__name__} {getattr(function, '__name__', '__')}"))

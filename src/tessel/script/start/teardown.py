@@ -12,8 +12,8 @@ from contextlib import suppress
 from types import FunctionType, ModuleType
 from typing import Any
 
-from tessel.objects.containers import is_users_class
 from tessel.script.gating import loader
+from tessel.usercode.classes import is_users_class
 from tessel.values.finalizers import flush_open_files
 from tessel.values.nodes import ATOMS
 

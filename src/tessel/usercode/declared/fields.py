@@ -17,16 +17,16 @@ import typing
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from tessel.client.future import Future
+from tessel.client.future import Future, unwrap
 from tessel.cpython import native
-from tessel.objects.containers import is_users_class
-from tessel.objects.renaming.plan import is_fixed, unwrap
+from tessel.usercode.classes import is_users_class
 from tessel.usercode.declared.reads import FieldUses, field_uses
 from tessel.usercode.modes import Mode, Shape, Use, classes_in, modes_in, scope_of
 from tessel.values import reducers
 from tessel.values.by_class import ByClass
 from tessel.values.catalog import Namespace
 from tessel.values.definitions import read
+from tessel.values.fixed import is_fixed
 from tessel.values.nodes import ATOMS
 from tessel.values.places import Place
 

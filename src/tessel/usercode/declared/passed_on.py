@@ -15,7 +15,7 @@ import types
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from tessel.objects.containers import is_users_class
+from tessel.usercode.classes import is_users_class
 from tessel.usercode.declared.reads import root_of
 from tessel.usercode.gating import sources
 from tessel.usercode.gating.path_flow import verb

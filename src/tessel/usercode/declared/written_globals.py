@@ -8,9 +8,9 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tessel.ambient.patches import can_travel
+from tessel.client.future import unwrap
 from tessel.cpython import native
 from tessel.cpython.bytecode import summarize
-from tessel.objects.renaming.plan import unwrap
 from tessel.usercode.declared import side_writes
 from tessel.usercode.gating import sources
 from tessel.values import hooks
