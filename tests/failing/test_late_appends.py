@@ -7,7 +7,7 @@ SCRIPT = """
     from pathlib import Path
     import tessel
     from tessel.paths.ahead import Ahead
-    from tessel.paths.undeclared.retirer import Retirer
+    from tessel.script.retirement.retirer import Retirer
 
     WAITING, BACK = (tessel.untracked(os.path.abspath(name)) for name in ("waiting", "back"))
 

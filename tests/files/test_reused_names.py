@@ -33,7 +33,7 @@ print(open("out").read())
 
 def test_a_program_may_keep_an_older_file_of_any_size(cluster, tmp_path):
     lines = """
-from tessel.paths.undeclared import gifts
+from tessel.script.retirement import gifts
 gifts._MAX_GIVEN_BYTES = 4
 
 @task

@@ -5,7 +5,7 @@
  * turn*: when all earlier tasks have retired. Otherwise its attempt is void, and may change none of
  * them. But an attempt that has changed one before its lock goes on, since that cannot be undone.
  * So does one whose lock was not known as one. The script then stops the job if two tasks may have
- * updated one file at once: see `tessel.paths.undeclared.guards`.
+ * updated one file at once: see `tessel.script.retirement.guards`.
  *
  * A task that keeps trying what is denied is *diverted*: it gets private copies, so that its
  * attempt ends.

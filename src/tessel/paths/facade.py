@@ -7,12 +7,13 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path, PosixPath
-from typing import Any
+from typing import Any, NamedTuple
 
 from tessel.client.link import JobStopped, Link
 from tessel.intercept import observer
 from tessel.paths import change_times, databases, deeds, grounds, hooks, spent
 from tessel.paths.ahead import Ahead
+from tessel.paths.dates import Dates
 from tessel.paths.describe import Describer, Paths
 from tessel.paths.disk import Disk
 from tessel.paths.history import History
@@ -31,15 +32,10 @@ from tessel.paths.table import Table
 from tessel.paths.temporaries import Temporaries
 from tessel.paths.transaction import Transaction
 from tessel.paths.twins import Twins
-from tessel.paths.undeclared.checks import Written
-from tessel.paths.undeclared.gifts import Gifts
 from tessel.paths.undeclared.hints import Hints
-from tessel.paths.undeclared.late import LateWrites
 from tessel.paths.undeclared.looks import Looks
-from tessel.paths.undeclared.order import Order
 from tessel.paths.undeclared.past import Past
-from tessel.paths.undeclared.retirer import Retirer
-from tessel.paths.undeclared.writes import Writes
+from tessel.paths.undeclared.written import Written
 from tessel.paths.updates import OWN_NAMES
 from tessel.paths.watcher import Watcher
 from tessel.paths.whereabouts import Whereabouts
@@ -61,6 +57,20 @@ _MAX_LISTINGS = 100_000  # Between two prunings.
 _MAX_PENDING = 500_000
 
 
+class Parts(NamedTuple):
+    """Those that retirement works with."""
+
+    disk: Disk
+    table: Table
+    names: Names
+    dates: Dates
+    past: Past
+    written: Written
+    looks: Looks
+    hints: Hints
+    twins: Twins
+
+
 class Files:
     """One run's files. `describe` and `commit` are for one thread at a time."""
 
@@ -71,14 +81,12 @@ class Files:
         resolve: Callable[[object], object],
         fail: Callable[[Report], None],
         sites: Sites,
-        settle: Callable[[int, list[Report]], None],
         cleared: Callable[[], int],
     ) -> None:
         """Start watching the script.
 
         `resolve` gives the value of a future, and `fail` raises a failed task's exception.
-        `settle` takes the progress that the `retirer` has put off. `cleared` gives the first task
-        whose files may not appear yet.
+        `cleared` gives the first task whose files may not appear yet.
         """
         self.active = True  #: Whether the script's uses of paths are watched.
         self._link, self._resolve = link, resolve
@@ -123,10 +131,11 @@ class Files:
         looks = Looks(link, disk, snapshots, past, written, hints, self.temporaries)
         self.open_files = looks.open_files
         self._twins = twins = Twins(link, table, disk, past)
-        writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites, twins)
-        self._gifts = gifts = Gifts(link, past, sites, Order(past, publisher.dates))
-        late = LateWrites(link, disk, table, past, looks)
-        self.retirer = Retirer(link, disk, past, written, hints, gifts, writes, late, settle)
+        self.parts = Parts(disk, table, names, publisher.dates, past, written, looks, hints, twins)
+        #: These three are for `tessel.script.retirement`. The first two take a failure's ticket.
+        self.on_caught: Callable[[int], None] = lambda ticket: None
+        self.on_fatal: Callable[[int], None] = lambda ticket: None
+        self.on_server: Callable[[int, Any], None] = lambda site, subject: None
         self._scratch = scratch = Scratch(link, table, disk)
         self._describer = describer = Describer(
             link, table, names, snapshots, scratch, disk, publisher, history, looks, resolve
@@ -139,7 +148,7 @@ class Files:
         self.saw_cell_begin, self.saw_cell_end = ahead.saw_cell_begin, ahead.saw_cell_end
         parts = table, names, snapshots, scratch, disk, publisher, describer, looks, ahead
         self.for_scouts = ForScouts(
-            self._lock, table, disk, publisher, self._shower, describer, looks, self.retirer
+            self._lock, table, disk, publisher, self._shower, describer, looks
         )
         self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()
@@ -273,7 +282,7 @@ class Files:
         def excuses(ticket: int) -> bool:
             if is_excused := is_raised_by_its_call(ticket):
                 self._publisher.caught.add(ticket)
-                self.retirer.caught(ticket)
+                self.on_caught(ticket)
             return is_excused
 
         self._publisher.excuses = excuses
@@ -282,7 +291,7 @@ class Files:
         """The script has seen this task's exception, so its files are as it left them."""
         self._ahead.saw_raise(ticket)
         self._publisher.caught.add(ticket)
-        self.retirer.caught(ticket)
+        self.on_caught(ticket)
         if held := self._held_back.pop(ticket, None):  # A handler may write to such a file at once.
             with self._lock, unwatched:
                 entries = self._table.entries
@@ -302,7 +311,7 @@ class Files:
         for ticket, site, note in notes:
             for kind, subject in marshal.loads(note):
                 if kind == "server":
-                    self._gifts.note_server(site, subject)
+                    self.on_server(site, subject)
                     continue
                 if kind == "named":
                     self._scratch.name(subject)
@@ -415,7 +424,7 @@ class Files:
         """
         self._shower.close()
         if self._stopped_at and has_raised:
-            self.retirer.stop_behind(self._stopped_at)
+            self.on_fatal(self._stopped_at)
         with self._lock, self._disk.lock:  # What is being shown gets there first.
             pass
         with self._lock, unwatched:

@@ -14,7 +14,6 @@ from tessel.paths.publish import Publisher
 from tessel.paths.showing import Shower
 from tessel.paths.table import Table
 from tessel.paths.undeclared.looks import Looks
-from tessel.paths.undeclared.retirer import Retirer
 from tessel.trees import tree
 
 
@@ -28,38 +27,18 @@ class ForScouts:
         shower: Shower,
         describer: Describer,
         looks: Looks,
-        retirer: Retirer,
     ) -> None:
         self._lock, self._table, self._disk, self._publisher = lock, table, disk, publisher
-        self._shower, self._describer, self._looks, self._retirer = (
-            shower,
-            describer,
-            looks,
-            retirer,
-        )
-        self._is_retiring = False
-
-    @property
-    def may_fork(self) -> bool:
-        return self._retirer.is_at_rest
+        self._shower, self._describer, self._looks = shower, describer, looks
 
     def enter(self) -> None:
         """This is a new fork of the script."""
-        for part in self._shower, self._publisher.staging, self._disk, self._retirer:
+        for part in self._shower, self._publisher.staging, self._disk:
             part.enter_scout()
 
     def pretend(self, is_pretending: bool) -> None:
         """Say whether the last wait has ended with no true results."""
         self._looks.is_pretending = is_pretending
-
-    def retire(self) -> None:
-        if not self._is_retiring:
-            self._is_retiring = True
-            try:
-                with unwatched:
-                    self._retirer.retire_here()
-            finally:
-                self._is_retiring = False
 
     def forget_paths(self, ticket: int) -> list[str]:
         """Undo the declared writes of this call and later ones, and return their paths."""

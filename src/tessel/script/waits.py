@@ -41,6 +41,8 @@ from tessel.script.residue.entries import Entries
 from tessel.script.residue.heir import Heir
 from tessel.script.residue.judge import Judge
 from tessel.script.residue.objects import Named
+from tessel.script.retirement.retirer import Retirer
+from tessel.script.retirement.validation import Judges
 from tessel.script.start import handlers
 from tessel.script.submit import Submitter
 from tessel.usercode.sites import Sites
@@ -62,6 +64,7 @@ class Waiter:
         sites: Sites,
         failures: Failures,
         files: Files,
+        retirer: Retirer,
         output: Output,
         lock: threading.RLock,
         fallback: Fallback,
@@ -73,14 +76,13 @@ class Waiter:
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
         hooks.version_mates = self._version_mates
         self.aliases = Aliases(link, sites, self.objects, output, lock)
-        files.retirer.aliases = self.aliases
-        files.retirer.defaults = self.aliases.defaults
-        files.retirer.judge = judge = Judge(
+        judge = Judge(
             link,
             sites,
             Named(lambda: min(link.settled, output.cleared()), self.aliases.read),
-            files.retirer.later_reports,
+            retirer.later_reports,
         )
+        retirer.validator.judges = Judges(judge, self.aliases.defaults, self.aliases)
         self.entries = entries = Entries(link, judge, output)
         self.aliases.on_objects, self.aliases.on_sync = entries.note_call, judge.objects.note_sync
         self.addressed = Addressed(self.objects.held, self.release)

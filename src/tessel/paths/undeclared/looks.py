@@ -27,10 +27,10 @@ from tessel.paths.names import parents
 from tessel.paths.probes import exists
 from tessel.paths.snapshots import Snapshots
 from tessel.paths.temporaries import Temporaries
-from tessel.paths.undeclared.checks import Written
 from tessel.paths.undeclared.hints import Hints
 from tessel.paths.undeclared.open_files import OpenFiles
 from tessel.paths.undeclared.past import Past
+from tessel.paths.undeclared.written import Written
 from tessel.trees import sights, tree
 from tessel.trees.sights import SMALL_FILE_BYTES
 from tessel.trees.wildcards import matching, pattern_at

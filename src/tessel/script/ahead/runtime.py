@@ -19,11 +19,12 @@ class Runtime:
     def __init__(self, session: "Session") -> None:
         self._session, self.files = session, session._files.for_scouts
         self._limits: dict[int, int] = {}
+        self._is_retiring = False
 
     def prepare_fork(self) -> bool:
         """In the script, which holds its locks. Return False if the retirer may hold others."""
         self._limits = {kind: resource.getrlimit(kind)[0] for kind in limits._inherited}
-        return self.files.may_fork
+        return self._session._retirer.is_at_rest
 
     def leave_script(self, end: Callable[[object], NoReturn]) -> None:
         """This is a new fork of the script. None of its other threads is here."""
@@ -37,6 +38,7 @@ class Runtime:
         if session._waiter:
             session._waiter.paths.assumes_success = True
         self.files.enter()
+        session._retirer.enter_scout()
 
     def leave_needless_wait(self) -> None:
         if self._session._waiter:
@@ -48,10 +50,16 @@ class Runtime:
         signals._first_priority += os.nice(niceness) - before
 
     def retire(self) -> None:
+        if self._is_retiring:
+            return
+        self._is_retiring = True
         try:
-            self.files.retire()
+            with unwatched:
+                self._session._retirer.retire_here()
         except Exception as error:
             end_scout(error)
+        finally:
+            self._is_retiring = False
 
     @staticmethod
     def real(path: str) -> str:

@@ -2,7 +2,7 @@
 
 Nothing shows whether a library keeps what it reads. So each later call in the worker *inherits* the
 read, until the same code is seen to read that file again. The script asks whether that can matter:
-see `undeclared.keepers` there. A worker is given up once its reads cost more than a new one would.
+see `retirement.keepers` there. A worker is given up once its reads cost more than a new one would.
 
 The script's own libraries are imported before any call's files are in place. A worker's next call
 reports what they found, and the job stops if the script has something else there.

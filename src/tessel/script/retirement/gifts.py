@@ -17,13 +17,13 @@ from tessel.client.link import JobStopped, Link
 from tessel.paths.history import NEEDS_REPLACED, Left
 from tessel.paths.names import shown
 from tessel.paths.turns import updated_by
-from tessel.paths.undeclared.checks import Cause, Checker, Settled, Stale
-from tessel.paths.undeclared.guards import Guards
-from tessel.paths.undeclared.keepers import keeping_of
-from tessel.paths.undeclared.order import Order
 from tessel.paths.undeclared.past import Held, Past
 from tessel.protocol.script import FEWEST_TRUSTED_CALLS, Redo, Report
 from tessel.protocol.wording import as_text
+from tessel.script.retirement.checks import Cause, Checker, Settled, Stale
+from tessel.script.retirement.guards import Guards
+from tessel.script.retirement.keepers import keeping_of
+from tessel.script.retirement.order import Order
 from tessel.trees import sights
 from tessel.trees.sights import FOLDER, MISSING, Shape, Sight
 from tessel.trees.tree import Buffer, Packed, Tree, pack_one

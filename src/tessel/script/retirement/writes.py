@@ -17,12 +17,13 @@ from tessel.paths.probes import opened
 from tessel.paths.renamed import keeping_undeclared_links
 from tessel.paths.table import Table
 from tessel.paths.twins import Twins, changed_by
-from tessel.paths.undeclared import live_databases
-from tessel.paths.undeclared.checks import Settled, Written, restamps, touches
 from tessel.paths.undeclared.looks import Looks
 from tessel.paths.undeclared.past import Past
+from tessel.paths.undeclared.written import Written
 from tessel.paths.updates import Base
 from tessel.protocol.script import Report
+from tessel.script.retirement import live_databases
+from tessel.script.retirement.checks import Settled, restamps, touches
 from tessel.system import reading
 from tessel.trees import sights, tree
 from tessel.trees.sights import FOLDER, MISSING

@@ -11,7 +11,7 @@ from stat import S_IWUSR
 from typing import NamedTuple
 
 from tessel.paths.history import History, Left, notes_in
-from tessel.paths.undeclared.checks import Settled
+from tessel.script.retirement.checks import Settled
 from tessel.trees.sights import UNSTEADY
 from tessel.values.report import TaskReport, read_report
 from tessel.values.uses import Old, Read, Uses

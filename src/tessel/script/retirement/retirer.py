@@ -5,44 +5,31 @@ wait here for a thread that checks its reads and makes its writes. Only then do 
 nothing that they printed or raised has been seen, and the master has withheld their results.
 """
 
-import math
 import os
 import threading
 from collections import deque
 from collections.abc import Callable
-from functools import cached_property
 from itertools import compress, islice
 from operator import not_
-from typing import TYPE_CHECKING
-
-import msgspec
 
 from tessel.client.link import JobStopped, Link
 from tessel.client.threads import is_own_thread
 from tessel.paths import deeds
-from tessel.paths.disk import Disk
+from tessel.paths.facade import Files
 from tessel.paths.turns import turn_at, updated_by
-from tessel.paths.undeclared.checks import Checker, Settled, Stale, Unchecked, Written
-from tessel.paths.undeclared.gifts import Gifts
-from tessel.paths.undeclared.hints import Hints
-from tessel.paths.undeclared.keepers import Keepers, keeping_of
-from tessel.paths.undeclared.late import LateWrites
-from tessel.paths.undeclared.old_folders import OldFolders
-from tessel.paths.undeclared.past import Past
-from tessel.paths.undeclared.routines import Routine, find_repeats
-from tessel.paths.undeclared.writes import Writes
 from tessel.protocol.files import LateWrite
-from tessel.protocol.script import MAX_USES_BYTES, Distrust, Report, Retired, Untrack
+from tessel.protocol.script import MAX_USES_BYTES, Report, Retired, Untrack
 from tessel.protocol.tags import WROTE, tag_of
+from tessel.script.retirement.checks import Settled, Stale
+from tessel.script.retirement.gifts import Gifts
+from tessel.script.retirement.late import LateWrites
+from tessel.script.retirement.order import Order
+from tessel.script.retirement.routines import find_repeats
+from tessel.script.retirement.validation import Validator
+from tessel.script.retirement.writes import Writes
 from tessel.system.conditions import Condition
-from tessel.values import joins, untracked
-from tessel.values.report import read_report
-from tessel.values.uses import Uses
-
-if TYPE_CHECKING:
-    from tessel.objects.sharing.aliases import Aliases
-    from tessel.objects.sharing.defaults import Defaults
-    from tessel.script.residue.judge import Judge
+from tessel.usercode.sites import Sites
+from tessel.values import untracked
 
 # The script's changes to files wait for a batch. Each large ticket in it holds a descriptor.
 _BATCH_TASKS, _BATCH_FETCHES, _BATCH_BYTES = 1024, 64, 256 * 2**20
@@ -53,20 +40,23 @@ class Retirer:
     def __init__(
         self,
         link: Link,
-        disk: Disk,
-        past: Past,
-        written: Written,
-        hints: Hints,
-        gifts: Gifts,
-        writes: Writes,
-        late: LateWrites,
+        files: Files,
+        sites: Sites,
+        is_void: Callable[[int], bool],
         settle: Callable[[int, list[Report]], None],
     ) -> None:
-        """`settle` takes the fields of a `Progress`."""
-        self._link, self._disk, self._past, self._written = link, disk, past, written
-        self._hints, self._gifts, self._writes, self._settle = hints, gifts, writes, settle
-        self._process, self._keepers = os.getpid(), Keepers(link)
-        self._folder = os.getcwd()
+        """See `Failures.is_void`. `settle` takes the fields of a `Progress`."""
+        disk, table, names, dates, past, written, looks, _, twins = files.parts
+        self._link, self._disk, self._past, self._settle = link, disk, past, settle
+        self._writes = writes = Writes(
+            disk, table, names, dates, past, looks, written, sites, twins
+        )
+        self._gifts = gifts = Gifts(link, past, sites, Order(past, dates))
+        late = LateWrites(link, disk, table, past, looks)
+        self.validator = Validator(link, files.parts, gifts, writes, late, is_void)
+        files.on_caught, files.on_fatal = self.caught, self.stop_behind
+        files.on_server = gifts.note_server
+        self._process = os.getpid()
         self._queue: deque[Settled] = deque()
         self._reported = 1  # The queue has the reports of all tasks before this ticket.
         self._is_busy = self._is_closed = False
@@ -76,13 +66,8 @@ class Retirer:
         self._failures: deque[int] = deque()
         self._caught: set[int] = set()
         self._survived: set[int] = set()
-        self._distrusted: set[int] = set()  # Sites.
         self._waited_past = 0  # A ticket.
         self.behind = 0  #: The failure that is holding writes back, if any.
-        self.judge: Judge  #: Of what tasks leave in their process. It comes with the first call.
-        self.is_void: Callable[[int], bool] = lambda _: False  #: See `Failures.is_void`.
-        self.defaults: Defaults  #: Likewise, of the keys that their look-ups add.
-        self.aliases: Aliases  #: And of the copies that they get.
         self._late, link.on_late_write = late, self._on_late_write
         untracked.listeners.append(self._untrack)
         for path in untracked.paths:
@@ -122,7 +107,7 @@ class Retirer:
         with self._changed:
             self._unfold(_AHEAD_TASKS)
             rest = self._first(_AHEAD_TASKS, _AHEAD_FETCHES, _AHEAD_BYTES)[1:]
-        self._load(rest)
+        self.validator.load(rest)
         return [task.report for task in rest if task.uses is not None]
 
     def await_late_writes(self) -> None:
@@ -249,7 +234,7 @@ class Retirer:
             with self._changed:
                 self._unfold(sum(len(task.report.tickets) for task in batch))
             return
-        self._load(whole)
+        self.validator.load(whole)
         replacing = [t for t in whole if t.uses and any(read.old for read in t.uses.reads)]
         for task in whole if replacing else ():
             self._past.learn(task.report.ticket, task.report.data)
@@ -262,7 +247,7 @@ class Retirer:
                 return
             self._late.sort()
             self._writes.before_check(batch)
-            count, stale = self._check(batch, routines)
+            count, stale = self.validator.check(batch, routines)
             self._writes.make(batch[:count])
             with self._changed:
                 rest = self._queue[count] if count < len(self._queue) else None
@@ -280,17 +265,18 @@ class Retirer:
             self._failures += (report.ticket for report in reports if report.failed)
         self._gifts.forget_before(settled)
         self._settle(settled, reports)
+        judge = self.validator.judges.residue
         with self._changed:
             self._link.settle(settled)
-            self.judge.starts.send_retired(settled)
+            judge.starts.send_retired(settled)
             self._is_busy = bool(self._queue or self._late.arrived) or self._reported > settled
         if stale:
             self._redo(stale)
-        elif self.judge.starts.takes_back:
-            self.judge.starts.send_redo()
+        elif judge.starts.takes_back:
+            judge.starts.send_redo()
             self._go_back_to(settled)
         else:  # A running task may hold the trial's slot until its signal has been passed on.
-            self.judge.try_due(self._sort_late, lambda: bool(self._late.arrived))
+            judge.try_due(self._sort_late, lambda: bool(self._late.arrived))
 
     def _sort_late(self) -> None:
         with self._disk.lock:
@@ -298,113 +284,15 @@ class Retirer:
                 raise JobStopped("the script has ended")
             self._late.sort()
 
-    @cached_property
-    def _old_folders(self) -> OldFolders:
-        return OldFolders(self._link.ready().notes, self._folder)
-
-    def _check(
-        self, batch: list[Settled], routines: list[Routine | None]
-    ) -> tuple[int, list[Stale]]:
-        """Return how many tasks can retire together, and what the next one read that is stale."""
-        checker, first_late = self._new_checker(), min(self._late.waiting, default=math.inf)
-        seen: set[tuple[bytes, bool]] = set()
-        # Whether only declared outputs have changed any path, and no file has two names.
-        is_calm = not (self._late.is_busy or self._writes.has_twins)
-        for count, (task, routine) in enumerate(zip(batch, routines, strict=True)):
-            if routine:
-                if is_calm and routine.looks <= seen and self._repeats(task.report, routine):
-                    continue
-                if task.report.repeats:  # As the first of the next batch, it is unfolded.
-                    return count, []
-                self._load([task])
-                self._past.learn(task.report.ticket, task.report.data)
-            if first_late < task.report.ticket:  # A helper's writes come before later calls'.
-                return count, []
-            if self.is_void(task.report.ticket):
-                task.uses = Uses()
-                continue
-            if task.report.crash and not self.judge.accepts_crash(task.report):
-                return count, []
-            if task.uses is None:
-                continue
-            is_calm &= not (task.uses.writes or any(read.twins for read in task.uses.reads))
-            content = read_report(task.report.data)
-            # What it was given is known only once all before it have settled.
-            if content.joins and (count or not self._accepts_joins(task.report, content.joins)):
-                return count, []
-            self._late.before_check(task)
-            is_bare = not (content.residue or content.defaults or self._late.waiting)
-            is_known = all((read.name, False) in seen for read in task.uses.reads)
-            if is_bare and is_known and checker.is_as_replaced(task):
-                continue
-            if not (checker.can_tell(task) and all(map(checker.knows_times, task.uses.reads))):
-                return count, []
-            self._old_folders.refuse(
-                use.path for uses in (task.uses.reads, task.uses.writes) for use in uses
-            )
-            for read in task.uses.reads:
-                if (look := (read.name, read.is_listing)) not in seen:  # The disk is locked.
-                    seen.add(look)
-                    self._disk.run.saw(read.path, listed=read.is_listing)
-            fetches, stale = self._past.fetches, checker.stale_reads(task)
-            is_first = not self._gifts.passed[site := task.report.site]
-            is_suspect = self._past.fetches > fetches or (
-                is_first and self._gifts.has_strayed(site)
-            )
-            if is_suspect and site not in self._distrusted:
-                self._distrusted.add(site)
-                self._link.tell(Distrust(site))
-            if stale:
-                if count:  # What it is given, or let off, depends on all before it being on disk.
-                    return count, []
-                if stale := self._gifts.standing(task, stale):
-                    return 0, stale
-            if doubts := checker.doubts(task):
-                return count, [] if count else doubts
-            for read in task.uses.reads:
-                if read.guarded:
-                    self._gifts.guards.check(task.report, read)
-                if read.program:
-                    self._gifts.note_unfollowed(task.report, read.program)
-            residue, keys = content.residue, content.defaults
-            if keys and not self.defaults.accepts(task.report, keys, self.judge.starts):
-                return count, []
-            if residue and not self.judge.accepts(task.report, residue):
-                return count, []
-            if keys:
-                self.defaults.retire(task.report, keys)
-            self._keepers.retire(keeping_of(task.uses))
-            self._gifts.passed[site] += 1
-            if task.uses.writes:
-                self._hints.saw_writer()
-                checker.add_writes(task)
-                if self._writes.reach_twins(task.uses.writes):
-                    return count + 1, []
-        return len(batch), []
-
-    def _repeats(self, report: Report, routine: Routine) -> bool:
-        if report.failed or any(map(self.is_void, tickets := report.tickets)):
-            return False
-        return routine.retire(tickets, self._past.history)
-
-    def _accepts_joins(self, report: Report, data: bytes) -> bool:
-        joined = joins.decode(data)
-        wanted = self.aliases.joins_for(report, joined.unseen)
-        return wanted is None or self.judge.starts.accepts_joins(report, joined.joins, wanted)
-
     def _redo(self, stale: list[Stale]) -> None:
         with self._changed:
             self._unfold(_AHEAD_TASKS)
             first, *rest = self._first(_AHEAD_TASKS, _AHEAD_FETCHES, _AHEAD_BYTES)
-        self._load(rest)
+        self.validator.load(rest)
         with turn_at(each.path for each in stale), self._disk.lock:
-            self._gifts.plan(first, stale, rest, self._new_checker())
+            self._gifts.plan(first, stale, rest, self.validator.new_checker())
         self._gifts.send()
         self._go_back_to(first.report.ticket)
-
-    def _new_checker(self) -> Checker:
-        checker = Unchecked if self._disk.is_private else Checker
-        return checker(self._past, self._written, self._keepers, self._gifts.order)
 
     def _go_back_to(self, ticket: int) -> None:
         self._late.before_redo(ticket)
@@ -412,16 +300,3 @@ class Retirer:
             self._queue.clear()
             self._reported, self._is_busy = ticket, False
             self._link.tell(Retired(ticket))
-
-    def _load(self, tasks: list[Settled]) -> None:
-        tasks = [task for task in tasks if task.report.uses and task.uses is None]
-        large = [task.report.ticket for task in tasks if not task.report.data]
-        fetched = iter(self._link.fetch(large, partial=True, early=True) if large else ())
-        for task in tasks:
-            data = task.report.data or next(fetched)
-            task.uses, report = Uses.load(b"" if isinstance(data, Report) else data)
-            task.report = msgspec.structs.replace(task.report, data=report)
-            self._keepers.learn(keeping_of(task.uses))
-            if untracked.paths:
-                reads = task.uses.reads
-                reads[:] = [r for r in reads if r.keeping or not untracked.is_untracked(r.path)]

@@ -8,10 +8,10 @@ from tessel.paths.disk import Disk
 from tessel.paths.names import shown
 from tessel.paths.operands import GONE
 from tessel.paths.table import Table
-from tessel.paths.undeclared.checks import Settled
 from tessel.paths.undeclared.looks import Looks
 from tessel.paths.undeclared.past import Past
 from tessel.protocol.files import Late, LateWrite
+from tessel.script.retirement.checks import Settled
 from tessel.trees import sights
 from tessel.trees.sights import Sight
 from tessel.values.errors import blame

@@ -9,11 +9,10 @@ A scout's attempt ran before its call, so it gets a resumed task's checks as wel
 it is only a guess, and is compared like anything else.
 """
 
-from collections import Counter, OrderedDict
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
-from itertools import takewhile
 from os import R_OK, W_OK, access, stat_result  # By name, because the ones in `os` get wrapped.
 from stat import S_IFMT, S_IFREG, S_ISREG, S_IWUSR
 from typing import NamedTuple
@@ -21,11 +20,12 @@ from typing import NamedTuple
 from tessel.paths.dates import this_run
 from tessel.paths.names import parents
 from tessel.paths.probes import exists
-from tessel.paths.undeclared.keepers import Keepers, keeping_of
-from tessel.paths.undeclared.order import Order
 from tessel.paths.undeclared.past import Held, Past
+from tessel.paths.undeclared.written import MAX_REMEMBERED, Written
 from tessel.protocol.script import Report
 from tessel.protocol.variables import digest_of, is_waived
+from tessel.script.retirement.keepers import Keepers, keeping_of
+from tessel.script.retirement.order import Order
 from tessel.trees import sights
 from tessel.trees.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
 from tessel.trees.tree import FRESH, Tree
@@ -33,7 +33,6 @@ from tessel.trees.wildcards import matching
 from tessel.values import origin
 from tessel.values.uses import Deed, Old, Read, Reading, Shown, Uses, Write, path_of
 
-_MAX_REMEMBERED = 200_000
 _DOUBTFUL = Old.ASSUMED, Old.COVERED
 _SIZED = Shape.FILE, Shape.MISSING
 
@@ -90,52 +89,6 @@ def restamps(write: Write, content: Tree, status: stat_result | None) -> bool:
 def touches(write: Write) -> bool:
     """Whether a write gives a file a new time, even if it changes no byte."""
     return write.deed is Deed.PUT and write.sight.shape is Shape.FILE
-
-
-class Written:
-    """When retired tasks last changed paths, and the names in folders. Only the latest are kept."""
-
-    def __init__(self) -> None:
-        self._paths: OrderedDict[str, int] = OrderedDict()
-        self._names: dict[str, dict[str, int]] = {}  # By folder, oldest first.
-        self.restamped: set[str] = set()  #: See `restamps`.
-        self.set_modes: set[str] = set()  #: Folders whose modes they have changed.
-        self.touched: OrderedDict[str, int] = OrderedDict()  #: See `touches`.
-        self.large_reads: dict[str, int] = {}  #: When they last read some large files.
-
-    def add(self, path: str, ticket: int, *, is_new_or_gone: bool) -> None:
-        self._paths[path] = ticket
-        self._paths.move_to_end(path)
-        if is_new_or_gone:
-            folder, _, name = path.rpartition("/")
-            self._names.setdefault(folder, {}).pop(name, None)
-            self._names[folder][name] = ticket
-        if len(self._paths) > _MAX_REMEMBERED:
-            self.restamped.discard(oldest := self._paths.popitem(last=False)[0])
-            folder, _, name = oldest.rpartition("/")
-            if self._names.get(folder, {}).pop(name, None) and not self._names[folder]:
-                del self._names[folder]
-
-    def touch(self, path: str, ticket: int) -> None:
-        self.touched[path] = ticket
-        self.touched.move_to_end(path)
-        if len(self.touched) > _MAX_REMEMBERED:
-            self.touched.popitem(last=False)
-
-    def ticket_of(self, path: str) -> int:
-        return max(self.changed_at(path), self.touched.get(path, -1))
-
-    def is_as_made(self, path: str) -> bool:
-        """Whether a task has made or removed it, and none has changed it since."""
-        folder, _, name = path.rpartition("/")
-        return self._names.get(folder, {}).get(name) == self.ticket_of(path)
-
-    def changed_at(self, path: str) -> int:
-        return self._paths.get(path, -1)
-
-    def names_since(self, folder: str, ticket: int) -> set[str]:
-        newest_first = reversed(self._names.get(folder, {}).items())
-        return {name for name, _ in takewhile(lambda item: item[1] >= ticket, newest_first)}
 
 
 class Checker:
@@ -384,7 +337,7 @@ class Checker:
         if read.is_of_size:
             return self._check_size(read, report)
         writer, held = self._at(path, ticket)
-        if read.sight.size > SMALL_FILE_BYTES and len(self._written.large_reads) < _MAX_REMEMBERED:
+        if read.sight.size > SMALL_FILE_BYTES and len(self._written.large_reads) < MAX_REMEMBERED:
             self._written.large_reads[path] = ticket
         if read.is_listing:
             return self._check_listing(read, report, writer, held)
