@@ -65,7 +65,8 @@ class Ahead:
         self._is_behind, self._catch_up = is_behind, catch_up
         self._has_run_ahead = False
         self._released = 1  # No call before this one can be gone back to.
-        self._held, self._cleanups = Held(disk.programs.are_running), Cleanups()
+        self._held = Held(disk.programs.are_running, disk.opened.list_written)
+        self._cleanups = Cleanups()
         self._tidyings: deque[_Tidying] = deque()
         self._tidying: _Tidying | None = None  # The last of those, while it goes on.
         self._failed: set[int] = set()  # Those that may yet end the run.

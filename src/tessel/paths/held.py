@@ -103,8 +103,10 @@ class Handle:
 
 
 class Held:
-    def __init__(self, has_programs: Callable[[], bool]) -> None:
-        self._has_programs = has_programs
+    def __init__(
+        self, has_programs: Callable[[], bool], list_written: Callable[[], list[str]]
+    ) -> None:
+        self._has_programs, self._list_written = has_programs, list_written
         self.open: dict[str, Handle] = {}
         self._closed: deque[Handle] = deque()
         own = os.path.realpath(embedded.home() / "jobs") + "/"
@@ -140,7 +142,7 @@ class Held:
         """Find what has been opened, closed or renamed before this call."""
         opened, self.opened, self.has_changed = self.opened, {}, False
         with unwatched:
-            paths = Counter(each_open_path(to_write=True))
+            paths = Counter(self._list_written())
             for handle in list(self.open.values()):
                 if file := handle.file:
                     with _unless_closed():

@@ -2,7 +2,7 @@
 
 import os
 
-from tessel.paths.merge import open_paths
+from tessel.paths.merge import each_open_path, open_paths
 from tessel.paths.names import is_within, parents
 
 
@@ -12,6 +12,13 @@ class Opened:
         self._written = set(map(hash, paths))
         # With the folders above them.
         self._read = {hash(each) for path in paths for each in (path, *parents(path))}
+        #: What `list_written` found during the present call, if nothing has been opened since.
+        self.listed: list[str] | None = None
+
+    def list_written(self) -> list[str]:
+        """Return the path of each descriptor that is open for writing."""
+        self.listed = listed = each_open_path(to_write=True)
+        return listed
 
     def saw_read(self, path: str) -> None:
         self._read.update(map(hash, (path, *parents(path))))

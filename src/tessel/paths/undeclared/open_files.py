@@ -6,6 +6,7 @@ So does any call while a temporary file is open, until its line is seen not to u
 """
 
 import os
+import threading
 from collections.abc import Callable
 from time import monotonic
 
@@ -38,6 +39,7 @@ class OpenFiles:
     def saw_open(self, path: str, line: str) -> None:
         if self._disk.is_private:  # A scout checks no reads, and looking would cost it a tenth.
             return
+        self._disk.opened.listed = None
         if len(self.paths) >= _CALLS_A_LOOK * 64:
             self._forget_closed(self._link.next_ticket)
         self.paths[path], self._site, self._looks = line, None, 0
@@ -48,7 +50,7 @@ class OpenFiles:
 
     def before_call(self) -> None:
         """A change that comes before a call must not be dated after it."""
-        ticket = self._link.next_ticket
+        ticket, self._disk.opened.listed = self._link.next_ticket, None
         if self._past.locks.paths:
             with unwatched:
                 self._past.locks.before_call()
@@ -89,7 +91,10 @@ class OpenFiles:
     def _forget_closed(self, ticket: int) -> None:
         locked = set(self._past.locks.paths.values())
         with self._disk.lock:
-            for path in self.paths.keys() - open_paths(to_write=True) - locked:
+            # Another thread may have been opening one as that list was made.
+            listed = None if threading.active_count() > 1 else self._disk.opened.listed
+            written = open_paths(to_write=True) if listed is None else listed
+            for path in self.paths.keys() - written - locked:
                 self._past.stop_watching(path, ticket)
                 del self.paths[path]
             self._names = {key: waits for key, waits in self._names.items() if key[1] in self.paths}
