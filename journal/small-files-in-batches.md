@@ -40,5 +40,7 @@ asks nothing. That took 920 frames to 764, and 218 system calls to 205. On the i
 **Tried and undone:** reading `/proc/self/fd` relative to its descriptor. That is a shorter walk for the kernel, but the preloaded library then resolves that
 descriptor for each name, which added 29 system calls. The budget's test caught it.
 
-What remains is thirty parts of 20 to 150 µs. The largest are two scans of the open descriptors (12%), the snapshot (7%) and the kept copy (7%). The aim of 350
+Two parts each listed the open descriptors at a call, for 12% of the time. They now share one list, which leaves 177 system calls. That came after the timings.
+
+What remains is thirty parts of 20 to 150 µs. The largest are that list (6%), the snapshot (7%) and the kept copy (7%). The aim of 350
 needs another design, in which a file that the script writes and passes is known from its writing, and is not found again on disk by each part.
