@@ -308,8 +308,10 @@ class Files:
                     self._scratch.name(subject)
                     continue
                 if kind == "removed":
-                    for name in subject[1]:
-                        self._disk.run.saw_removed(subject[0] + name)
+                    top, names = subject  # Before 0.5.0 it was a whole path, and no name.
+                    top = top if type(top) is str else path_of(top)
+                    for name in names:
+                        self._disk.run.saw_removed(top + name)
                     continue
                 if kind == "left":
                     self._history.note_left(ticket, *subject)

@@ -256,7 +256,7 @@ class Collector:
             self.left[use.real] = mode, size = item[1:3] if item else (0, 0)
             self._notes.append(("left", (version - self._ticket, mode, size)))
             if not item and mentions.SCRATCH not in use.real:
-                self._notes.append(("removed", (use.real, ("",))))
+                self._notes.append(("removed", (name_of(use.real), ("",))))
         if failed or fault:
             self._unstored.discard(version)
         needed, is_shared = version in self._shelf.readers, self._layout.is_nested or self._is_open
@@ -307,7 +307,7 @@ class Collector:
         folder = version - self._ticket if mentions.SCRATCH in use.real else use.real
         self._notes.append(("listing", (folder, names, overlaid, has_grown)))
         if folder == use.real and (removed := sorted(changes.keys() - items.keys())):
-            self._notes.append(("removed", (folder, tuple(removed))))
+            self._notes.append(("removed", (name_of(use.real), tuple(removed))))
         catalog.listed = use.real
 
     def _check_whole(self, use: Use, version: int, changes: Changes, overlaid: bool) -> str | None:
