@@ -68,9 +68,7 @@ with nothing left to check: no undeclared files, no failure, no trial. It may no
 | Print a number | 1.76, 1.61, 1.74 | 1.05, 0.84, 1.00 | 83 to 88% | 0.12 |
 | Write a namelist, and read 20 KB of output | 9.8, 7.2, 8.3 | 8.2, 7.1, 8.7 | 99.9% | 0.37 |
 
-So **with files they gain nothing that can be measured**, though single runs on a crowded machine had suggested 11.8 against 7.3. Why some numbers were not promised was not traced.
-The aims were 0.2 and 1. What is left for a number is spread thin: the call itself, following the loop twice, the turn of printing, and a read of the undo log
-at each settling. With files, describing the call and publishing its output take nearly all, and no promise touches those.
+So **with files they gain nothing that can be measured**, though single runs on a crowded machine had suggested 11.8 against 7.3. The aims were 0.2 and 1; see [below](#what-an-adopted-call-costs).
 
 Settling on the script's own thread met two places that try a reentrant lock to learn whether anyone is in a step. On that thread they succeed. That was found by reading, and no test drew it.
 
@@ -98,11 +96,59 @@ All were found by reading each use of the graph, or by a test that was written f
 Attempts start in program order, on idle cores of the job's share, and doubtful ones last. One that has not started when its call comes is dropped, so the call can
 be fused. Past a quarter of the window, 128 unfinished a core, or two copies in half of the free disks, spines are held back. At twice that, nothing more starts.
 
-## Not built: freeing the intermediates that scouts drop
+A call waits for its own attempt for ten times the function's usual length, and then runs by itself. An attempt that was given a wrong undeclared file may never end, and
+nothing shows that until it does. Running the call beside it would lose nothing, but one row cannot be in two units with different gifts.
 
-A member that makes 50 steps with no wait stores all 50 states until the script gets there, and the limit above then holds run-ahead back. Freeing them looks easy.
-But if the script then strays from the scout, it needs one. Lineage would make it again, and a task that is not repeatable would stop the job, all for a guess.
+I also tried to stop doubtful attempts that lie outside the job's share. A node lowers a job's share only as its units end, so the master has no sign to go by.
 
-The safe rule is to adopt such a chain only as a whole, once the script has dropped the same versions. It also needs every reader to be free of undeclared
-files, since one that is taken back needs its input, and a step that only overwrites its last output has some. That leaves chains of plain objects. The better cure is to let
-a finisher's chain go out as one unit, with `Reserve` deciding what to store as it does for calls. That would also let attempts tour. Each is a unit of its own today.
+[freeing-what-scouts-drop.md](freeing-what-scouts-drop.md) is about their states, and [relays.md](relays.md) about the memory of scouts.
+
+## What an adopted call costs
+
+A profile of the script's wall time, for a turn that writes a namelist and reads an output:
+
+| Share | | Now |
+| --- | --- | --- |
+| 18% | Making the namelist, with a sync of the undo log for up to 20 new names a second | The same |
+| 16% | Asking the heads before each publishing | Their word may be 0.1 s old. One round of publishing could always take as long. |
+| 13% | A sync for the output's name | A lone name goes by the rule for the script's own. |
+| 7% | Waking the thread that sends calls | Kept calls go when half of the promises are used, or after 0.1 s. |
+| 5% | Sending the namelist at once | A small blob goes with the next message. |
+| 4% | Making a file to read the folder's clock | The same |
+| 3% | Reading the undo log at each settling. It was 20% for a number. | Its length is mapped. |
+
+They were not timed one by one. With the cheaper calls and publishing that came at the same time, a turn went from 10.4, 9.3 and 6.8 ms to 3.6, 8.0 and 5.3, in turn on a crowded machine.
+
+**Why one call in five was not promised.** I first took it for the script catching up with its scout, since a slow script showed none. But the share was four in five exactly,
+in six runs. A chain began with four promises. A quick script used those up before the master had heard of the first, and the miss set the length back to four. A miss now halves it.
+
+**Short tasks.** A spine asked the master before each turn, so it made one call for each of the master's rounds, and nothing behind it was ever batched. An answer now gives it credit for
+half of the queue. Tasks of 4 ms on 16 slots and four crowded cores went from 522 and 542 calls a second to 740 and 759.
+
+**A spine that writes files got ever slower**, from 144 turns a second to 113 on real machines. Each turn scanned the view's whole table twice, and that table only grows. The live
+changes are now in a list. Nearly half of the spine's system calls were two searches for open files, which only the script needs.
+
+What is left for a number is about 600 calls of functions, none over a tenth. The largest part is pointing standard output at the spool and back, for each turn. Leaving it there
+would lose a line that the script prints just before it crashes, so that stays.
+
+## On 1,728 real slots
+
+`python -m bench.adoption.scale`, with 18 waves of 10 s tasks, one run each, and right output and files:
+
+| Each member | Share of achievable | The script, its scouts and its master |
+| --- | --- | --- |
+| Prints one call's result | 93% | 0.15 GB |
+| Waits after each of three calls | 86% | 0.4 GB |
+| Writes a namelist and reads an output, before the spine was mended | 67% | 0.55 GB |
+
+## Counting
+
+An attempt's time counted towards the ideal when it ended, so a run that wasted most of its cores could report full speed. It is now taken off when the attempt is abandoned, and
+charged to the cause `guesses`. `tessel cost` was right, except that it counts an attempt as lost if only a later run takes it.
+
+## Undeclared files in the simulator
+
+`--file` adds one that the script rewrites and tasks read and write. Scouts give it, rightly or not, and a model of the script checks each report and has stale calls taken back.
+It found no fault in 240 seeds. It catches a promise of an unchecked attempt, when that is planted.
+
+The seeds without it caught a clash with other work: a killed run's running task could be adopted for a call that was waiting for an attempt, which then had two results.

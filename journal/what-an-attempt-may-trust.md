@@ -23,7 +23,7 @@ A script's gift is right by construction, and several checks leaned on that. A s
 | The check assumed | Now |
 | --- | --- |
 | A file given at a declared output is the true older file | The worker ignores a scout's gift there. |
-| A given file has the right mode | It is compared. |
+| A given file has the right mode | It is compared. The worker marks such a read, since a resume may take an attempt that no run has checked. |
 | A given file has the right time | It is compared. But gfortran asks for the status of each file that it opens, and the scout's time is never the script's, so every such model would be serial. If only compiled code or a library got the time, and both are readings of this run's clock, only their order is checked, as for declared files. |
 | The script's changes while a task runs are all noted, so a digest taken at the task's end is of what it read | Those before the call are not noted. See below. |
 
@@ -57,5 +57,4 @@ could have it, but would double the imports and the memory.
 
 - A task that reads the clock gets a time before its call.
 - Reads of installed folders, `/etc` and `/var/lib` are never checked. The script's change there [dismisses all attempts](testing-the-jail.md), but a task's does not.
-- A run is killed before it has checked an attempt, and the resume takes that for its call. The mode of a file that the scout gave is then not compared.
 - A task that leaves a thread running, or starts a static program, is never adopted.
