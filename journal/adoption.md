@@ -93,7 +93,7 @@ The freeing of synced values was switched off for those seeds.
 
 ## Passing on to a later run, again
 
-Adoption by a later run [was taken out](bugs/tasks-beside-the-next-run.md), since old tasks ran beside the new script's lines. A killed script then cost a wave: 61 to 65 s for tasks of 30.
+Adoption by a later run [was taken out](bugs/tasks-beside-the-next-run.md), since old tasks ran beside the new script's lines. A killed script then cost a wave: 57, 65 and 97 s for tasks of 30, on a busy machine. It now takes 30.5 s, in one run of `python -m bench.failures script`.
 
 | Option | Verdict |
 | --- | --- |

@@ -24,4 +24,6 @@ The first node-side check let a task start beside a team, which has all of a nod
 
 With many tasks still to start, nothing is overbooked: it would only move work from one end of the queue to the other.
 
-**Figures** are in [the manual](../docs/failures.md#what-a-failure-costs). **Not done:** a wave that is slightly too wide for the nodes that are left, long after the death, still takes two rounds.
+**Figures.** `python -m bench.failures death` took 60.7, 61.5 and 61.8 s before, and 36.7, 36.3 and 37.1 after. Tasks that compute were not timed: `--burn` needs 32 free cores.
+
+**Not done:** a wave that is slightly too wide for the nodes that are left, long after the death, still takes two rounds.

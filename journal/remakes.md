@@ -19,11 +19,11 @@ Single runs of `python -m bench.failures quarter`, on a busy machine:
 
 | | Seconds |
 | --- | --- |
-| Before | 229 |
+| Before | 229 and 202 |
 | Remake what a task or the script is waiting for | 147 |
 | And what an unfinished task will read | 135 |
 | And what the script still holds | 128 |
-| And look in packs that a failed repair has left with a partial copy | 102 |
+| And look in packs that a failed repair has left with a partial copy | 102, and 126 with tests on the same cores |
 
 We had guessed that the chains' states were the loss that mattered. Those cost a few seconds. It was the logs of a sum: nothing asks for one until its batch is complete, and by then each needs
 its member's chain again, at the very end of the job.

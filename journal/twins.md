@@ -40,6 +40,16 @@ With Pareto times and no slow node, 4 of 320 tasks got a twin, and none won. A n
 
 The slow node's chains in tours now move to other nodes, and it is dealt none.
 
-**Figures** with real processes are in [the manual](../docs/failures.md#what-a-failure-costs). **Not done:** a node that is three times slower gains little (63 s, against 47 with none), since its twins start too late to win by much.
+## Figures
+
+`python -m bench.failures`, in seconds, on four cores of a machine whose load was 75 to 130. Old and new ran side by side or apart, and not in turn. The new runs are of several commits.
+
+| Case | Before | With twins |
+| --- | --- | --- |
+| `slow` | 98, 145, 148 | 57, 57 |
+| `slow-steps` | 60 | 68 with twins only on idle cores; 48 as built |
+| `slow-tours` | 141 | 56, 57 |
+
+**Not done:** a node that is three times slower gains little (63 s, against 47 with none), since its twins start too late to win by much.
 
 **Tests.** `tests/simulator/test_twins.py`, `tests/promises/test_twins.py`, `tests/runtime/test_fences.py`.

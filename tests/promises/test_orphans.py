@@ -229,7 +229,7 @@ PRIVATE = """
     def model(name, forcing: tessel.ReadFile, history: tessel.WriteFile):
         first = Path("setting").read_text() if name == "reads first" else ""
         began = time.time()
-        time.sleep(2.5)
+        time.sleep(4)  # A shorter one would not be worth passing on.
         os.write(2, b"under way\\n")
         while not os.path.exists(gate):
             time.sleep(0.05)
@@ -273,3 +273,21 @@ def test_the_next_run_takes_over_only_what_cannot_have_met_it(testbed, gate, wit
     lines = "private  ", "reads first new ", "reads last  new", "has an effect  ", "reads a time  "
     assert outcome.stdout.splitlines() == [*lines, "['private']"], outcome.stderr
     assert rows.read_text() == "row\n" and (folder / "private.out").read_text() == "forcing"
+
+
+def test_cancel_ends_the_tasks_that_a_killed_script_has_left(testbed, gate):
+    folder, source = testbed.folder / "work", testbed.folder / "source"
+    write_files(folder, {"script.py": PRIVATE})
+    source.touch()
+
+    def busy_cores():
+        nodes = json.loads(testbed.command("status", "--json").stdout)["nodes"]
+        return sum(node["busy_cores"] for node in nodes)
+
+    runner = Runner((*TESSEL, "run", "--cluster", str(testbed.cluster)))
+    with runner.start(folder, args=[gate, testbed.folder / "rows", source]) as run:
+        run.wait_for(lambda: run.stderr.count("under way") == 5, "the tasks to start")
+        os.kill(run.pid, signal.SIGKILL)
+        wait_until(lambda: busy_cores() == 4, "the one that has read a file to end")
+    assert testbed.command("cancel", "script.py").returncode == 0
+    wait_until(lambda: not busy_cores(), "the others to end")
