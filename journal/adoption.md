@@ -105,7 +105,9 @@ The calls must have the same numbers in both runs, which holds unless an earlier
 
 A declared namelist that the script writes again has a new time, which at first spoiled the match. Times now count as they do for a skipped call.
 
+With a `PYTHONPATH`, none of the benchmark's tasks was passed on. We blamed imports, but it was Tessel's own look at each of those folders, in a worker's first call of a function.
+
 **The cost.** A task that first uses an undeclared file, or goes outside, late in its run is given up only then. It ends later than if it had started again at once, by the time that it had left.
-A worker's import that looks in a folder of `PYTHONPATH` counts as an undeclared use, so with one set, none of the benchmark's tasks was passed on. Nor are tasks under 2 s. After `kill -9`, kept tasks hold their cores until another job wants them, as after a lost machine.
+Tasks under 2 s are not passed on. After `kill -9`, kept tasks hold their cores until another job wants them, as after a lost machine.
 
 The simulator with run-ahead found that an old attempt and a scout's could both stand for one call. The scout's now has the call.

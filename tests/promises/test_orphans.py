@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import socket
+from functools import partial
 
 import psutil
 import pytest
@@ -259,14 +260,18 @@ def test_the_next_run_takes_over_only_what_cannot_have_met_it(testbed, gate, wit
     write_files(folder, {"script.py": PRIVATE})
     runner = Runner((*TESSEL, "run", "--cluster", str(testbed.cluster)))
     source.write_text("old")
-    with runner.start(folder, args=[gate, rows, source]) as run:
+    (library := testbed.folder / "library").mkdir()
+    start = partial(
+        runner.start, folder, args=[gate, rows, source], env={"PYTHONPATH": str(library)}
+    )
+    with start() as run:
         run.wait_for(lambda: run.stderr.count("under way") == 5, "the tasks to start")
         script = psutil.Process(run.pid)
         (master,) = (each for each in script.children() if "tessel.master" in each.cmdline())
         send([master, script] if with_master else [script], signal.SIGKILL)
         wait_until(lambda: not is_alive(master), "the master to end")
     source.write_text("new")
-    with runner.start(folder, args=[gate, rows, source]) as run:
+    with start() as run:
         run.wait_for(lambda: "carrying on with" in run.stderr, "an adoption")
         gate.touch()
         outcome = run.finish()

@@ -48,7 +48,8 @@ def library_folders() -> list[str]:
 
 
 def add_library_folders(folders: list[str]) -> None:
-    known = library_folders()
+    """It looks at no folder, since in a worker that would count as the task's own look."""
+    known = {_real_folder(entry).rstrip("/") for entry in sys.path}
     sys.path += [folder for folder in folders if folder not in known]
 
 
