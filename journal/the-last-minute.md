@@ -24,8 +24,8 @@ That node was not profiled, so it is an inference that fetching was its cost too
 | One node fetches the logs as their legs report, and gets the replays (`core/gathering.py`) | The fetches overlap the last steps. Only the simulator shows that: a replay then lacks no more than the last leg's logs. |
 | Waiting reports are a column of flags, and not a heap (`core/reporting.py`) | Popping a heap of 1.4 million was two thirds of the master's time for a report. |
 | Cached values are cut out in C | It was a quarter as much again. |
-| Waiting file times are packed in arrays (`paths/dates.py`) | 300,000 steps enter the timeline in 0.07 s, and not 0.41. The script's peak at 374,000 calls falls from 221 MB to 176. |
-| The script does not wait while the kernel frees a master of over 100,000 calls | That wait was 3 s at three million. The master has removed its folder by then, and closed standard error. |
+| Waiting file times are packed in arrays (`paths/dates.py`) | 300,000 steps enter the timeline in 0.07 s, and not 0.41. At three million calls the script's peak falls from 987 MB to 547. |
+| The script does not wait while the kernel frees a master of over 100,000 calls | That wait was 3 s at three million, and the whole exit is now 1.7 on modelled nodes. The master has removed its folder by then, and closed standard error. |
 | Arrays of one shape are decoded in bulk | The script's own time for 400,000 results of 2 kB falls from 6.0 to 7.7 s, to 3.2 to 4.3. |
 
 The replays themselves still take 4 s or more for 90,000 logs, on one core. Most of that is Python around each log: two contexts, a decoder, and a file that is opened.

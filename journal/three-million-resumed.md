@@ -50,3 +50,15 @@ From the last sync to the exit took 6.6 s. The master's own ending is 0.13 s wit
 That wait stays, since a master that outlives its script would look like a program that the script had left running.
 
 Nodes went on dying to the end, and the last step came about 100 s after most. That was not traced. A dead node's chains run their lost steps again one after another, which would explain it.
+
+## Later: a kill near the end, and a blackout
+
+Both runs had 400 modelled nodes and steps of 7 s, on a machine with three or four runnable processes a core. They came after [the graph's loops moved to C](compiled-walks.md).
+
+**Killed after 90% of the steps**, the job made its first call again at 9 s, and its last at 143 s. The answer was right. Slots were 25 to 45% busy from 30 s on, and never full:
+only 38 s of work for each slot was left, and it came no faster than the script reached it. The master was at a whole core. It spent 13% on skipping calls, most of that in copying
+their results, which is now in C. Members with one or two steps left are too short for a tour, so they went as 55,000 units.
+
+**When all nodes were lost at once**, since the model had been starved of CPU, the master was still stuck three minutes later. Remakes scanned every version once for each lost node, all in one tick.
+That is now one scan for all, and none if most of the job's data is away. With `--blackout-at 100`, 85% of the slots were busy again 95 s after the nodes came back. The model had a quarter of a core then,
+and that run was stopped before its answer.
