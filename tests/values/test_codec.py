@@ -11,7 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tessel.values import blanks
-from tessel.values.codec import decode, encode
+from tessel.values.codec import decode, decode_like_arrays, encode
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.members import members
 
@@ -164,3 +164,15 @@ def test_garbage_does_not_make_a_member():
     cycle.append(cycle)
     del cycle
     assert len(members(root)) == 1
+
+
+def test_only_arrays_of_one_shape_and_type_are_decoded_together():
+    def decoded(*values):
+        return decode_like_arrays([b"".join(encode([value])) for value in values])
+
+    given = [np.arange(6.0).reshape(2, 3) + shift for shift in (0, 0, 5)]
+    found = decoded(*given)
+    assert np.array_equal(found, given)
+    assert all(each.flags.owndata and each.flags.writeable for each in found)
+    for other in given[0].reshape(3, 2), given[0].astype(np.int64), np.zeros(7), 1.0, [given[0]]:
+        assert decoded(given[0], other) is None and decoded(other, given[0]) is None

@@ -27,10 +27,15 @@ _LOOK_SECONDS = 0.5
 
 @dataclass(slots=True)
 class _Lap:
-    """A time in which a host has had chains for all its cores."""
+    """A time in which a host has had so many cores, and chains for them all."""
 
     since: float
+    cores: float
     work: float = 0.0  #: The expected seconds of its finished turns.
+
+
+def _cores(host: Host) -> float:
+    return host.open_cores / host.turn_width
 
 
 class Stragglers:
@@ -47,11 +52,11 @@ class Stragglers:
 
     def on_leg(self, host: Host, leg: Leg, now: float) -> None:
         """Only a leg ends a lap, since finished turns wait for one."""
-        if (lap := self._laps.get(host)) and self._is_full(host):
+        if (lap := self._lap_of(host)) and self._is_full(host):
             graph, seconds = self._graph, self._estimates.seconds
             kinds = gather(graph.tasks.kind, gather(graph.versions.producer, leg.tickets))
             lap.work += sum(map(seconds.__getitem__, kinds))
-            links = max(_LEAST_LINKS, _LEAST_TURNS * host.turn_width / host.open_cores)
+            links = max(_LEAST_LINKS, _LEAST_TURNS / lap.cores)
             if now > lap.since + links * self._tours.link_seconds:
                 self._end_lap(host, now)
 
@@ -81,9 +86,8 @@ class Stragglers:
         self._resting = resting
 
     def _compare(self, now: float) -> None:
-        laps = self._laps = {
-            host: self._laps.get(host) or _Lap(now) for host in filter(self._is_full, self._usable)
-        }
+        full = filter(self._is_full, self._usable)
+        laps = self._laps = {host: self._lap_of(host) or _Lap(now, _cores(host)) for host in full}
         latest = self._latest = {host: each for host, each in self._latest.items() if host in laps}
         if 2 * len(latest) <= len(laps):
             return
@@ -97,10 +101,15 @@ class Stragglers:
             self._troubled_since.setdefault(host.member.name, now - latest.pop(host)[1])
             self._rest(host.member.name, now)
 
+    def _lap_of(self, host: Host) -> _Lap | None:
+        """Other jobs change a host's share, and its work so far then says nothing."""
+        lap = self._laps.get(host)
+        return lap if lap and lap.cores == _cores(host) else None
+
     def _end_lap(self, host: Host, now: float) -> None:
-        lap, self._laps[host] = self._laps[host], _Lap(now)
-        seconds = now - lap.since
-        self._latest[host] = lap.work * host.turn_width / host.open_cores / seconds, seconds
+        lap = self._laps[host]
+        self._laps[host], seconds = _Lap(now, lap.cores), now - lap.since
+        self._latest[host] = lap.work / lap.cores / seconds, seconds
 
     def _is_full(self, host: Host) -> bool:
         """Whether it has chains for all its cores, and next to no other work."""
