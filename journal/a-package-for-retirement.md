@@ -13,7 +13,7 @@ Thirty-four imports pointed up the list of layers, and 26 of them left `usercode
 | `unwrap`, `is_fixed` and `is_users_class` go below their users | 8 |
 | Retirement goes to `script/retirement/`, and its check to `validation.py` | 7 |
 
-A script made the moves, and was run on three successive trees, so that they could land in one minute while seven other lines of work went on.
+A script made the moves, and was run on three successive trees, so that they could land at once while other work went on.
 
 ## Options that lost
 
