@@ -30,6 +30,9 @@ That node was not profiled, so it is an inference that fetching was its cost too
 
 The replays themselves still take 4 s or more for 90,000 logs, on one core. Most of that is Python around each log: two contexts, a decoder, and a file that is opened.
 
+**On 496 real machines afterwards,** the numbers came 20 s after the last step, and the exit 0.7 s after them. The third death fell in that time. In its last 15 s the master was 60% busy and the script 30%,
+so neither was the limit. The node that replayed the sum was not profiled, and it is the first thing to look at next.
+
 ## Ending members in program order: tried, and left out
 
 If each node took its last turns in program order, the finished prefix would grow all through the last round, and retirement would keep up with it.
