@@ -516,3 +516,55 @@ One more job of seed 15112 was killed as it ended, and its next run asked for `-
 - Narrow windows. Most kinds of fault came once or twice in a shard, and the busy machine left few jobs for each.
 
 Two mends of the order of a helper's rows [came after it](bugs/servers-rows-came-out-of-order.md), and it was not run again.
+
+## In the middle of the round for speed
+
+A model-run checker that had written none of the code ran it on new seeds, as root on four cores of a machine whose load was 70 to 160. Each run took the newest code.
+**841 faults gave no wrong answer and no loss, but the check was not clean:** three correct commands were refused, and once the check itself was wrong.
+
+The load could not reach this round's mechanisms. Its clusters are too small for tours. And each task wrote its attempts to an untracked log, which keeps it from running ahead,
+from a twin and from a remake. So `--tours` lowers the master's thresholds, and with `--ahead` or `--twins` a task prints its attempt, with the run and the time in the nonce. That loses sight
+of discarded attempts. `--remakes` has no nonces at all. `kill_kept_member` has a keeper restart its member. A first try of five faults showed that `no_rerun` took scouts' wasted attempts for done tasks,
+and the rule now excuses just those.
+
+| Seed | Code | Heads | Options | Faults | Jobs | Toured | Ran ahead | Twins that won | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 17101 | 2dca680b | 1 | | 100 | 24 | | | | R |
+| 17102 | 8877c485 | 1 | `--tours` | 55 of 70 | 9 | 4,810 | | | S, T |
+| 17103 | 3b6661c6 | 3 | `--tours --ahead` | 70 | 9 | 2,104 | 741 | | |
+| 17104 | a5072244 | 1 | `--tours --undeclared` | 70 | 11 | 7,147 | | | |
+| 17105 | 434e1869 | 1 | `--tours --twins`; mostly slow and dead nodes | 70 | 2 | 828 | | 1 | |
+| 17106 | 39a45af4 | 1 | `--ahead`; mostly stopped scripts | 60 | 2 | | 116 | | |
+| 17107 | e6bb7fd0 | 3 | `--tours --ahead --twins` | 72 | 9 | 1,984 | 1,550 | 2 | |
+| 17111 | 9e884d3b | 1 | The same, and `--remakes`; it made nothing again | 40 | 2 | 413 | 231 | 0 | |
+| 17108 | 0f1da6a3 | 3 | `--tours --twins --large --local` | 72 | 12 | 6,738 | | 6 | |
+| 17112 | c66bf12b | 1 | `--remakes --only kill_two_nodes --longest 30`; it made 278 tasks again | 14 | 12 | | | | |
+| 17109 | f926952e | 1 | `--tours --ahead --twins --undeclared` | 74 | 9 | 1,086 | 1,375 | 2 | U |
+| 17110 | af75f815 | 1 | `--tours --ahead --twins --power ext4` | 72 | 7 | 704 | 681 | 0 | |
+| 17113 | fbf2df1b | 3 | `--tours --ahead --twins` | 72 | 5 | 1,363 | 545 | 1 | |
+
+| | What happened | Cause | Outcome |
+| --- | --- | --- | --- |
+| R | One node kept three finished jobs' data. | The check's own. The only head had lost its records, and the node then came back with an old disk. Such jobs stay until they are discarded, as the manual says. | The check now discards them. |
+| S | A drain said that the heads had lost records. That ended the run. | A stopped job resumed between the caretaker's reading of its ledger and its meeting the nodes. | It reads the ledger again before it says so. |
+| T | After a kill and a rename of the folder, the resume said that someone else had changed four files. | The watcher had put them back, and then made its seal again in the new place, without that knowledge. | It keeps that between its passes. |
+| U | After Ctrl-C, a rename and a comment, a resume ran to its end, and was then undone for files that it had not made again. | Done tasks had removed those, but their notes held whole paths. | The notes hold names below the job's folder. |
+
+S, T and U are in code from before this round. Each has a test that fails without its mend.
+
+### What drawn scripts found, with no fault
+
+Five generators compared about 350 runs with the oracle: compiled models with hidden state; toured ensembles with odd steps; one change in the middle of a planned loop; many small outputs;
+and a library's blocks and assignments. Some runs had run-ahead, twins, killed workers, or a kill and a resume. They are rough, and kept as [a patch](attempts/drawn-scripts.patch): build `libmodel.so`, set `ORACLE` to the oracle's folder, and run `cmp.py SCRIPT:SEED`.
+
+- About 50 models got no wrong answer past the trials. The first dozen proved little, since their calls ran in the script.
+- Tours, twins and plans gave none either. Two runs with killed workers stopped where they would have gone again, perhaps since a template was killed.
+- One was new: the batches of small files gave a private output the mode 0644 if the script changed its umask meanwhile.
+- The rest were old. [A listing](bugs/a-listing-missed-the-old-output.md) and [a library's block](bugs/a-block-put-back-a-patch.md) are mended, and a renamed file's group is listed.
+
+### Not covered
+
+- Twins are thin: twelve won. Passing a running task on to the next run was tried only apart, with seven kinds of change between the runs. None of those was adopted, and the unchanged one was.
+- The node's budget, bounded commits at scale, false claims of `stateless=True`, and borrowed tables.
+- Faults came faster than jobs could end in the three runs with two jobs.
+- No run is of the round's last code.
