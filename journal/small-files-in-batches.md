@@ -44,3 +44,9 @@ Two parts each listed the open descriptors at a call, for 12% of the time. They 
 
 What remains is thirty parts of 20 to 150 µs. The largest are that list (6%), the snapshot (7%) and the kept copy (7%). The aim of 350
 needs another design, in which a file that the script writes and passes is known from its writing, and is not found again on disk by each part.
+
+## A preloaded library turns the short way off
+
+The full suite failed `test_clocks.py`, whose preloaded library makes the disk look like NFS. The short way asks the kernel directly, so it noted other times than
+Python then saw, and the script was told that another program had changed the file. Any library of the user's that stands before libc's file functions could do
+the same, so with one of those every file now takes the general way. The price: those tests do not reach the short way, and no odd clock has been tried on it.

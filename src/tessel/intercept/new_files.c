@@ -46,7 +46,15 @@ static long show_times(const char *path, long when) {
     return found;
 }
 
-bool tessel_can_put_files(void) { return is_observed(); }
+/* A library that the user preloads may show Python another disk than the kernel's. */
+bool tessel_can_put_files(void) {
+    static int has_others = -1; /* To find out is slow. */
+    if (!is_observed())
+        return false;
+    if (has_others < 0)
+        has_others = has_others_in_front();
+    return !has_others;
+}
 
 /* Returns how many are in place. It stops at any error, and leaves that file as it was. */
 long tessel_put_files(const char *files, long count, int mode, int64_t *found_times) {
