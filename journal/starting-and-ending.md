@@ -1,9 +1,17 @@
 # Starting and ending
 
-A one-task script took 1.5 s, and a study's run about 3.5 s more than its tasks. That was most of the gap to a process pool, for studies of 25 s.
+A one-task script took 1.5 s, and a study's run about 3.5 s more than its tasks. I took that for most of the gap to a process pool, for studies of 25 s. [It was not](trials-off-the-critical-path.md#what-the-rest-of-the-gap-is).
 
 I expected the script to be waiting for its master, head and nodes. A trace of all processes showed that it is not: they start beside its imports, and are
 ready first. The script's own CPU time is the whole path, and about 30% of that was the garbage collector.
+
+Seconds on six cores of an idle machine, with an embedded cluster: the median and range of six runs, old and new in turn.
+
+| Script | 2dca680b | 13b6b75f |
+| --- | --- | --- |
+| One task, by `tessel run` | 1.21 (1.03 to 1.36) | 0.74 (0.70 to 0.80) |
+| By `python` | 1.27 (1.01 to 1.41) | 0.80 (0.75 to 1.10) |
+| Heavy, by `tessel run` | 4.6 (4.3 to 5.0) | 3.2 (3.0 to 3.4) |
 
 ## What each change gains
 

@@ -98,7 +98,21 @@ Now each call of that run gets a new worker, if any task is declared stateless. 
 
 ## What the rest of the gap is
 
-[Starting and ending](starting-and-ending.md) was most of it.
+I expected [a quicker start and exit](starting-and-ending.md) to close most of it. They gain 0.5 to 1.4 s, which hardly shows. Seconds on six cores, each way in turn, five runs side by side:
+
+| Study | Pool | Dask | 2dca680b | 13b6b75f | Declared |
+| --- | --- | --- | --- | --- | --- |
+| `cdo_chain` | 23.3, 22.4, 22.8 | 27.8, 26.2, 24.5 | 37.0, 28.6, 28.9 | 32.6, 37.4, 28.1 | 25.7, 32.5, 35.3 |
+| `fortran_folders` | 25.6, 25.6, 23.7 | 30.2, 29.4, 29.0 | 36.7, 30.6, 29.7 | 33.2, 33.5, 29.2 | 28.8, 32.8, 27.9 |
+| `member_figures` | 24.8, 27.2, 28.2 | 34.5, 32.4, 35.7 | 34.4, 35.2, 34.2 | 32.7, 33.8, 30.7 | 31.5, 31.0, 32.4 |
+| `numba_restarts` | 19.7, 17.7, 17.9 | 20.5, 21.7, 19.8 | 23.1, 21.1, 24.5 | 22.0, 22.7, 22.5 | 21.9, 20.6, 21.5 |
+| `xarray_pipeline` | 22.5, 19.2, 18.8 | 27.9, 28.7, 25.3 | 30.7, 33.0, 34.3 | 27.4, 26.9, 29.4 | 23.4, 22.8, 22.8 |
+| `xarray_lazy` | 11.2, 9.9, 9.4 | 14.2, 15.7, 12.7 | 19.2, 20.2, 20.3 | 16.3, 20.0, 20.4 | 15.0, 14.0, 13.9 |
+| Geometric mean of the medians' ratios | 1 | 1.26 | 1.43 | 1.42 | 1.25 |
+
+Only `xarray_pipeline` and `member_figures` gained by more than their runs' spread. The first two have no trials, so their last two columns are the same program, from 25.7 s to 37.4. They store
+gigabytes twice and sync them, and I suspect the disk that five runs shared; I did not measure that. The earlier 1.04 with the declaration came from runs on an emptier machine, and does not stand.
+The other five studies' runs were lost to a time limit that I had set too low.
 
 `xarray_lazy` finishes, in parallel. Its calls load a read argument, so a worker has to read the files again to see that the values are unchanged, which is a tenth
 of each call. The script encodes each dataset four times, for 0.4 s a call. An unedited `--reuse` of each study ran no call, and `--dry-run` said so.
