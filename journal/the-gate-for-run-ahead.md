@@ -41,7 +41,8 @@ An earlier run of a third of the cases had found two more:
 | 127 hazards, `unforced`, as an account with no privilege | `a5072244` | All pass. |
 | A third of them on each of Python 3.12, 3.13 and 3.14 | `a5072244` | All pass, but for one that used `os.memfd_create`, which that Python lacks. |
 | One test of the gate in 30 on each of those, `hasty` | `a5072244` | All 233 pass. |
-| 1,296 of about 3,700 other tests that run scripts, with `TESSEL_AHEAD=1` | `2dca680b`, `1e1f97cc` | One fails: it expects that `tessel cost` shows no lost time. |
+| The 127 hazards again, as root | `eed38f9c` | All pass. |
+| 1,432 of about 3,700 other tests, with `TESSEL_AHEAD=1` | Three states, up to `eed38f9c` | Two fail. One expects that `tessel cost` shows no lost time, and the other failed with run-ahead off too. |
 
 ## What the gate cannot see
 
