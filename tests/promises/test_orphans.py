@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import socket
+from functools import partial
 
 import psutil
 import pytest
@@ -229,7 +230,7 @@ PRIVATE = """
     def model(name, forcing: tessel.ReadFile, history: tessel.WriteFile):
         first = Path("setting").read_text() if name == "reads first" else ""
         began = time.time()
-        time.sleep(2.5)
+        time.sleep(4)  # A shorter one would not be worth passing on.
         os.write(2, b"under way\\n")
         while not os.path.exists(gate):
             time.sleep(0.05)
@@ -237,15 +238,18 @@ PRIVATE = """
             with open(rows, "a") as file:
                 file.write("row\\n")
         print(name, first, Path("setting").read_text() if name == "reads last" else "")
-        Path(history).write_text(Path(forcing).read_text())
+        found = os.stat(forcing).st_mtime_ns if "time" in name else Path(forcing).read_text()
+        Path(history).write_text(str(found))
         return began
 
     Path("setting").write_text(Path(sys.argv[3]).read_text())
+    Path("forcing").write_text("forcing")
     started = time.time()
-    names = "private", "reads first", "reads last", "has an effect"
+    names = "private", "reads first", "reads last", "has an effect", "reads a time"
     began = tessel.sync([model(name, "forcing", f"{name}.out") for name in names])
     tessel.barrier()
     assert Path("private.out").stat().st_mtime >= Path("setting").stat().st_mtime
+    assert Path("reads a time.out").read_text() == str(os.stat("forcing").st_mtime_ns)
     print([name for name, when in zip(names, began) if when < started])
 """
 
@@ -253,20 +257,42 @@ PRIVATE = """
 @pytest.mark.parametrize("with_master", [False, True])
 def test_the_next_run_takes_over_only_what_cannot_have_met_it(testbed, gate, with_master):
     folder, rows, source = (testbed.folder / name for name in ("work", "rows", "source"))
-    write_files(folder, {"script.py": PRIVATE, "forcing": "forcing"})
+    write_files(folder, {"script.py": PRIVATE})
     runner = Runner((*TESSEL, "run", "--cluster", str(testbed.cluster)))
     source.write_text("old")
-    with runner.start(folder, args=[gate, rows, source]) as run:
-        run.wait_for(lambda: run.stderr.count("under way") == 4, "the tasks to start")
+    (library := testbed.folder / "library").mkdir()
+    start = partial(
+        runner.start, folder, args=[gate, rows, source], env={"PYTHONPATH": str(library)}
+    )
+    with start() as run:
+        run.wait_for(lambda: run.stderr.count("under way") == 5, "the tasks to start")
         script = psutil.Process(run.pid)
         (master,) = (each for each in script.children() if "tessel.master" in each.cmdline())
         send([master, script] if with_master else [script], signal.SIGKILL)
         wait_until(lambda: not is_alive(master), "the master to end")
     source.write_text("new")
-    with runner.start(folder, args=[gate, rows, source]) as run:
+    with start() as run:
         run.wait_for(lambda: "carrying on with" in run.stderr, "an adoption")
         gate.touch()
         outcome = run.finish()
-    lines = "private  ", "reads first new ", "reads last  new", "has an effect  ", "['private']"
-    assert outcome.stdout.splitlines() == [*lines], outcome.stderr
+    lines = "private  ", "reads first new ", "reads last  new", "has an effect  ", "reads a time  "
+    assert outcome.stdout.splitlines() == [*lines, "['private']"], outcome.stderr
     assert rows.read_text() == "row\n" and (folder / "private.out").read_text() == "forcing"
+
+
+def test_cancel_ends_the_tasks_that_a_killed_script_has_left(testbed, gate):
+    folder, source = testbed.folder / "work", testbed.folder / "source"
+    write_files(folder, {"script.py": PRIVATE})
+    source.touch()
+
+    def busy_cores():
+        nodes = json.loads(testbed.command("status", "--json").stdout)["nodes"]
+        return sum(node["busy_cores"] for node in nodes)
+
+    runner = Runner((*TESSEL, "run", "--cluster", str(testbed.cluster)))
+    with runner.start(folder, args=[gate, testbed.folder / "rows", source]) as run:
+        run.wait_for(lambda: run.stderr.count("under way") == 5, "the tasks to start")
+        os.kill(run.pid, signal.SIGKILL)
+        wait_until(lambda: busy_cores() == 4, "the one that has read a file to end")
+    assert testbed.command("cancel", "script.py").returncode == 0
+    wait_until(lambda: not busy_cores(), "the others to end")

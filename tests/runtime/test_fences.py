@@ -39,6 +39,7 @@ def goes_outside(worker):
 def test_a_fenced_worker_ends_before_its_effect(worker):
     assert fences.put_up(worker.pid)
     assert not goes_outside(worker) and worker.wait() == -signal.SIGKILL
+    assert not fences.take_down(worker.pid)
 
 
 def test_one_that_has_been_outside_cannot_be_fenced(worker):
@@ -49,7 +50,7 @@ def test_one_that_has_been_outside_cannot_be_fenced(worker):
 
 def test_a_fence_can_be_taken_down(worker):
     assert fences.put_up(worker.pid)
-    fences.take_down(worker.pid)
+    assert fences.take_down(worker.pid)
     assert goes_outside(worker)
 
 
@@ -57,3 +58,19 @@ def test_a_process_with_no_table_cannot_be_fenced():
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as other:
         assert not fences.put_up(other.pid)
     assert not fences.put_up(other.pid)
+
+
+@pytest.mark.parametrize(
+    ("opening", "is_door"),
+    [
+        ("socket.socket()", True),
+        ("open('log', 'a')", True),
+        ("open(sys.executable, 'rb'), open(os.devnull, 'w'), os.pipe()", False),
+        ("__import__('numpy')", False),
+    ],
+)
+def test_what_imports_leave_open_is_noticed(opening, is_door, tmp_path):
+    lines = "import os, socket, sys", "from tessel.worker import doors", "with doors.noting():"
+    text = "\n".join([*lines, f"    kept = {opening}", "print(doors.are_open)"])
+    said = subprocess.check_output([sys.executable, "-c", text], cwd=tmp_path, text=True)
+    assert said == f"{is_door}\n"

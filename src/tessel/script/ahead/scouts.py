@@ -205,6 +205,8 @@ class Spine(_Scout):
             tainted |= dict.fromkeys(range(first, first + 1 + call[4]), taint)
         if not (self._found or self._calls) and self._scope is self._stack.root:
             self._tell_of_first(call)
+        if self._link.kinds.get(call[1], call[0]) != call[0]:
+            self._lookouts = 0  # The process changes without them, so they would learn nothing.
         self._calls.append(call)
         del self._calls[_PACE_CALLS:]
         self._awaits_own |= not self._known.is_helper(call[1])
@@ -268,7 +270,7 @@ class Spine(_Scout):
         members = (turn for turn in reversed(free) if turn.loop.habit.has_calls)
         turn = scope or next(members, None)
         is_new = turn and not turn.is_owned and turn.loop.habit.number not in self._has_turned
-        return turn if is_new else None
+        return turn if is_new and self._forker.has_room(may_wait=False, spines=1) else None
 
     def _skip(self, wait: Wait) -> None:
         """Somebody else has the rest of this turn, or it makes no more calls."""

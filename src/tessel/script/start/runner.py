@@ -16,6 +16,8 @@ import tessel
 from tessel.client.options import RunOptions
 from tessel.script import engine
 from tessel.script.start import startup
+from tessel.system import hash_seed
+from tessel.values import origin
 
 _OWN_FOLDER = os.path.dirname(tessel.__file__) + os.sep
 _PRELOADED = "TESSEL_PRELOADED"
@@ -25,7 +27,8 @@ def run(options: RunOptions, on_start: Callable[[], None] = lambda: None) -> NoR
     """The `tessel run` command."""
     if options.check:
         _preload_view()
-    startup.fix_hash_seed()
+    hash_seed.fix()
+    startup.before_first_line()
     file = os.path.abspath(options.script)
     try:
         data = options.script.read_bytes()
@@ -43,13 +46,13 @@ def run(options: RunOptions, on_start: Callable[[], None] = lambda: None) -> NoR
     on_start()
 
     def execute() -> None:
-        from tessel.usercode.gating import loader
+        from tessel.script.gating import loader
 
         tree = loader.parse(file, data)
         if is_inline:
             exec(compile(tree, file, "exec", dont_inherit=True), vars(main))
         else:
-            loader.has_script = True
+            origin.has_script = True
             loader.gate_imports()
             loader.add_gate(vars(main))
             exec(loader.compile_gated(tree, file, whole=tree), vars(main))
