@@ -10,6 +10,11 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 - [Where the time goes: the baseline, at `c57ca8d3`](where-the-time-goes/0-baseline.md)
 - [Where the time goes: members on nodes, and bounded commits](where-the-time-goes/1-members-on-nodes.md)
+- [Where the time goes: thirty jobs, and large fields](where-the-time-goes/2-thirty-jobs-and-large-fields.md)
+- [Where the time goes: the ramp, the tail, and loops that wait](where-the-time-goes/3-ramp-tail-and-loops-at-scale.md)
+- [A plan for each calling line](a-plan-for-each-line.md)
+- [A package for retirement, and the gate inside the script](a-package-for-retirement.md)
+- [Starting and ending](starting-and-ending.md)
 - [The path of a call, and a budget for it](the-path-of-a-call.md)
 - [Three million calls: memory, the window, and a resume](three-million-resumed.md)
 - [What a call costs the script](call-cost.md)
@@ -31,9 +36,17 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [The scouts' jail](the-scouts-jail.md)
 - [What a speculative attempt may do, and what is checked](what-an-attempt-may-trust.md)
 - [The gate for run-ahead](the-gate-for-run-ahead.md)
+- [A fault in the scouts' policy](a-fault-in-the-scouts-policy.md)
+- [Longest members first](longest-members-first.md)
+- [Where loops with scouts lose their time](where-scouted-loops-lose-time.md)
+- [Relays: finishing turns without a fork for each](relays.md)
+- [Freeing the states that scouts drop](freeing-what-scouts-drop.md)
+- [Testing the jail and the attempts from outside](testing-the-jail.md)
 
 ## Scheduling
 
+- [The master keeps up with the script](compiled-walks.md)
+- [The last minute of a large ensemble](the-last-minute.md)
 - [The master pays for a member, not for a step](tours.md)
 - [No tail after the last step](no-tail.md)
 - [Commits never starve](commits-never-starve.md)
@@ -72,6 +85,10 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Clusters and failures
 
+- [Twins for overdue tasks](twins.md)
+- [A lost node's long tasks start at once](lost-long-tasks.md)
+- [Remaking a lost value without waiting](remakes.md)
+- [`run --slurm` with hundreds of nodes](hundreds-of-allocations.md)
 - [One budget of memory for a node](crowded-nodes.md)
 - [A busy member is not a dead one](busy-is-not-dead.md)
 - [A task's first outside effect waits for a permit](permits.md)
@@ -118,6 +135,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Files
 
+- [Small outputs in batches, and the script's own files](small-files-in-batches.md)
 - [Renames that do not wait: built, and taken out](renames-that-do-not-wait.md)
 - [Files' times on NFS and Lustre](clocks.md)
 - [Files that appear during the run](files-during-the-run.md)
@@ -142,6 +160,8 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Output and tools
 
+- [A task's figures and tables in a notebook](rich-output-of-tasks.md)
+- [Cancelling an interrupted cell's calls](cancelling-a-cell.md)
 - [`tessel why` blames Tessel when it is Tessel](blaming-our-own.md)
 - [Tasks' text waits for its reader](back-pressure.md)
 - [A background program that prints](background-output.md)
@@ -175,6 +195,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 ## Values, code and the state of a process
 
+- [Written objects that share a library's table](library-tables.md)
 - [Looking at libraries' containers at each call](looking-at-libraries.md)
 - [Large values that have not changed](large-unchanged-values.md)
 - [What a late import saw of the environment](what-an-import-saw.md)
