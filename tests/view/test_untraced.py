@@ -157,7 +157,10 @@ def test_output_that_it_was_not_handed_is_refused(mode, command, cluster, progra
     assert run(cluster, programs, tmp_path, mode, command, before="").status == 1
 
 
-@pytest.mark.parametrize("sshd", [["Subsystem sftp internal-sftp"]], indirect=True)
+# With another home, no .bashrc of this machine's can add to what the commands print.
+@pytest.mark.parametrize(
+    "sshd", [["Subsystem sftp internal-sftp", "SetEnv HOME=/nonexistent"]], indirect=True
+)
 @pytest.mark.usefixtures("sshd")
 def test_ssh_is_refused_unless_it_carries_the_file(cluster, programs, tmp_path):
     ssh = os.environ["TESSEL_SSH"]
