@@ -287,10 +287,11 @@ def test_full_disks_are_named(tmp_path):
 def test_a_missing_input_is_named_and_then_the_lack_of_nodes(tmp_path):
     body = """
         @task
-        def field():
+        def field(outside):
+            os.path.exists(outside)  # So no remake ends the wait for its nodes.
             return np.ones(1_000_000)
 
-        data = field()  # here
+        data = field(tessel.untracked(os.path.abspath("outside")))  # here
         tessel.barrier()
         open("stored", "w").close()
         while not os.path.exists("go"):
