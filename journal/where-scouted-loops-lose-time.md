@@ -65,6 +65,8 @@ wait, and threw a good wave away. A spine whose own calls change kind now sends 
 gets 0.41 where its like get 0.78. With a colour for each member's number, the spine learns to carry on through the turn, and so makes the same entries (24 s for an ideal 10). With one for each *result*, the loop would be serial. The sound cure is for a worker to say which libraries' code a task has run, so
 that an attempt stands if only the others' caches differ. The first call that is given a future changes its function's kind too, which costs one step's wave.
 
+**Lookouts have shown no gain on the benchmarks.** They do take over early: at about 12 s in `climate_ppe`, where the script's own first member ends at 31 s. But see the figures below.
+
 ## More than one spine
 
 A spine with no time to spare splits in two, up to eight, and each forks for its share of the turns (`lanes.py`). A tree of forks over ranges of turns was not built: a spine
@@ -76,6 +78,45 @@ turn, so its own lines grow with the square of their number.
 The bound on finishers rested on the memory of the latest ones, which are still waiting and have touched little. A turn that loads 400 MB for a moment would have done so in 32 processes at
 once. The spine now also goes by the peaks of the script and of its ended children, which the kernel keeps. Such a loop then gets relays, and took 1.7 GB in all. The first eight lookouts are
 forked before any of that is known. If memory does run out, the kernel ends scouts first.
+
+## Figures
+
+One run each, with right answers, five at a time on six cores each of an idle 32-core machine. The first column is from the earlier entry, and was not run again.
+The second has longest-first, the lasting vanguard, the trial for kept files and the recorder's savings. The third has all of this entry, and an hour of other work on calls and start-up.
+So the changes were not timed one by one.
+
+| Loop | 2dca680b | 3328b50f | ff5f328d | The same, four times the members |
+| --- | --- | --- | --- | --- |
+| `flood_frequency` | 0.78 | 0.890 | 0.892 | 0.965 |
+| `runoff_calibration` | 0.82 | | 0.838 | 0.939 |
+| `tracer_retry` | 0.79 | | 0.820 | 0.950 |
+| `snow_named` | 0.65 | 0.792 | 0.805 | 0.936 |
+| `soil_namelist` | 0.80 | | 0.804 | 0.931 |
+| `lake_particles` | 0.71 | 0.821 | 0.804 | 0.929 |
+| `overturning_threshold` | 0.74 | 0.760 | 0.761 | 0.903 |
+| `larval_drift` | 0.70 | 0.759 | 0.756 | 0.924 |
+| `glacier_legs` | 0.75 | 0.657 | 0.738 | 0.810 |
+| `aquifer_steady` | 0.74 | 0.769 | 0.734 | 0.878 |
+| `surge_program` | 0.58 | 0.689 | 0.710 | 0.903 |
+| `estuary_shell` | 0.60 | 0.661 | 0.676 | 0.790 |
+| `warming_scenarios` | 0.62 | 0.660 | 0.676 | 0.830 |
+| Median | 0.74 | | **0.76**, for 0.82 | **0.92**, for 0.90 |
+
+Eight of the thirteen reach the 0.75 that each should. `cycles` gets 0.51, and `years` 0.38.
+
+On 256 slots and 16 cores, `flood_frequency` gets 0.82 in 94 MB. `overturning_threshold` gets 0.53 in 2.2 GB: its slots sink from 250 to about 185 halfway, and the script ends 6 s after the last task. That was not traced.
+
+A script that never waits, with the switch off and on, six runs each in turn: 50,000 calls take 1.83 s (1.74 to 1.96) and 1.91 s (1.78 to 2.20), and a plain loop 3.41 s (3.19 to 3.64) and 3.43 s (3.32 to 3.59).
+That is 5% and 1%, but the runs vary by more, so the goal of 2% is not shown.
+
+## What stands in the way
+
+- **The first wave.** `warming_scenarios` and `larval_drift` still fill their slots only at 5 s, lookouts or not. `climate_ppe` was stopped at 105 s, where it took 109.5 before, though on four cores and not six.
+  `aquifer_steady` now loses its first wave, which it did not at 3328b50f. None of that was traced. Two suspects: a lookout's state may not be the one that the script comes to, and a worker is now replaced
+  after each attempt of a kind that the script has yet to call, which all of a lookout's are. If neither can be mended, lookouts should go.
+- **The script's own turn.** `estuary_shell` ends 8 s after its members, and `surge_program` 4 s. The profile is spread thin over recording, publishing and starting programs.
+- **Start and end.** The first task starts at 0.7 s, or at 2 s with SciPy, xarray or Matplotlib. With that and the exit, a run of 20 s cannot pass about 0.92.
+- **Members of several calls** still drain for 2 to 4 s.
 
 ## Notebooks
 
