@@ -34,7 +34,7 @@ The median is 0.855, for a goal of 0.85. Nine reach 0.70, for a goal of all ten.
 | `warming_scenarios`, `larval_drift`, `climate_ppe` | The first wave is lost | The first turn changes the process | Lookouts, below |
 | `warming_scenarios` | The spine takes 120 ms a turn | The script surveys a library around its first few calls. A spine leaves each such call halfway, so it never stopped surveying. | Wait for the call's files before the survey |
 | `climate_ppe` | One task runs for 6 s, and then the spine fails in each turn | Its wait is in a comprehension that only collects files. That has no clause to leave by, so the spine waited for a sample, and was carried on the wrong years. | A loop with no calls is left by the loop around it |
-| `epi_abc`, `astro_injection`, `seismic_inversion` | A dip after the first wave | No dip: a trace spreads a unit's overhead evenly around its task. Each worker was importing `scipy.stats`, since the template took `from scipy import stats` for `import scipy`. | The template does as the statement does |
+| `epi_abc`, `astro_injection`, `seismic_inversion` | A dip after the first wave | No dip: a trace spreads a unit's overhead evenly around its task. Each worker was importing `scipy.stats`, since the template took `from scipy import stats` for `import scipy`. | The template does as the statement does, but only for the script's opening imports. A first version took all of them, and a second reader found a wrong answer: a function had set a variable that `scipy.stats` reads as it loads. The figures below are from before that mend. |
 | `surge_program` | A dip at 5 s | The vanguard stopped after two waves, while the spine was still forking | It goes on to the end |
 | `ecology_pva` | Two restarts, and a dip of 3 s | One wrong finisher counted once for each of its calls. The calls differed in a table of shared parts; why was not traced. | It counts once |
 | `years`, `glacier_legs` | The script ends long after the tasks | What an adopted call with files costs the script. A quarter of `glacier_legs`' turn, on a crowded machine, was asking the heads for the right to publish. | Ask ahead, with the same bound on the answer's age |
