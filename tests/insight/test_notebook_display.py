@@ -24,6 +24,12 @@ def leave(slope):
     axes.plot([0, slope])
 
 @task
+def give(slope):
+    figure, axes = plt.subplots()
+    axes.plot([0, slope])
+    return figure
+
+@task
 def save(slope):
     figure, axes = plt.subplots()
     axes.plot([0, slope])
@@ -55,6 +61,11 @@ NOTEBOOKS = {
             "plt.ioff(); leave(6);",
         ],
         [2, 1, 0, 1, 0],
+    ),
+    "returned": (["print(give(1).get_dpi())", "f = give(2); f.get_dpi(); plt.close(f)"], [1, 0]),
+    "a bundle that cannot be copied": (
+        ["show(1); display({'application/json': {'names': {'a': 1}.keys()}}, raw=True)"],
+        [2],
     ),
     "other formats": (
         [

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient import display
-from tessel.values import after_import, hooks
+from tessel.values import after_import, hooks, origin
 from tessel.values._guard import Guard
 from tessel.values.modules import is_user_file
 
@@ -29,7 +29,8 @@ def end_task() -> None:
         _, manager = managers.popitem()
         _tell_form(manager)
         _tell("left", manager, _is_blank(manager))
-        if picture := display.render_open_figure(manager.canvas.figure):
+        is_sent = "_tessel_sent" in vars(manager)  # Then the script's copy is open, and shows.
+        if not is_sent and (picture := display.render_open_figure(manager.canvas.figure)):
             _tell("pictured", manager, picture)
         manager.destroy()
 
@@ -158,6 +159,14 @@ def _wrap(pyplot: Any) -> None:
             _tell("saving", self.canvas.manager)
         return save(self, *args, **kwargs)
 
+    @functools.wraps(pyplot.Figure.__getstate__)
+    def noted_getstate(self: Any, get: Any = pyplot.Figure.__getstate__) -> Any:
+        if self.canvas.manager in managers.values():
+            self.canvas.manager._tessel_sent = True
+        return get(self)
+
+    if hooks.in_worker and origin.has_shell:
+        pyplot.Figure.__getstate__ = noted_getstate
     pyplot.Figure.savefig, pyplot.fignum_exists = told_savefig, exists_anywhere
     pyplot.Figure.number = property(_number_of, lambda self, new: vars(self).update(number=new))
     registry.get_active = staticmethod(told_get_active)

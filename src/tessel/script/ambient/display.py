@@ -17,7 +17,10 @@ def follow(output: Output) -> None:
     output.listeners["display"] = publish
 
     def in_turn(method: Callable[..., None], *arguments: Any, **options: Any) -> None:
-        arguments, options = copy.deepcopy((arguments, options))
+        try:
+            arguments, options = copy.deepcopy((arguments, options))
+        except TypeError:  # As for an iterator. It cannot be kept as it is now, so wait instead.
+            output.drain()
         output.in_turn(functools.partial(method, *arguments, **options))
 
     if display.shell is not None:
