@@ -117,7 +117,15 @@ A profile of the script's wall time, for a turn that writes a namelist and reads
 | 4% | Making a file to read the folder's clock | The same |
 | 3% | Reading the undo log at each settling. It was 20% for a number. | Its length is mapped. |
 
-They were not timed one by one. With the cheaper calls and publishing that came at the same time, a turn went from 10.4, 9.3 and 6.8 ms to 3.6, 8.0 and 5.3, in turn on a crowded machine.
+They were not timed one by one, and calls and publishing became cheaper at the same time. `python -m bench.adoption --seconds 6` on an idle 32-core machine, three runs of each in turn,
+in ms of wall time a turn. Both aims are missed:
+
+| Turn | Before | After | Aim | Plain Python | Calls promised |
+| --- | --- | --- | --- | --- | --- |
+| Print a number | 1.23, 0.89, 0.98 | 0.47, 0.41, 0.50 | 0.2 | 0.12 | 99.8%, from 84 to 99.5% |
+| Write a namelist, and read 20 KB of output | 9.8, 8.2, 8.8 | 2.6, 2.4, 3.4 | 1 | 0.4 | 99.8% |
+
+The script now hardly waits: all but 0.2 ms of each turn is its own CPU time.
 
 **Why one call in five was not promised.** I first took it for the script catching up with its scout, since a slow script showed none. But the share was four in five exactly,
 in six runs. A chain began with four promises. A quick script used those up before the master had heard of the first, and the miss set the length back to four. A miss now halves it.
@@ -140,6 +148,7 @@ would lose a line that the script prints just before it crashes, so that stays.
 | Prints one call's result | 93% | 0.15 GB |
 | Waits after each of three calls | 86% | 0.4 GB |
 | Writes a namelist and reads an output, before the spine was mended | 67% | 0.55 GB |
+| The same afterwards, with all workers on one 32-core machine, and only 10 waves | 84%, with the slots full until the drain | 0.33 GB |
 
 ## Counting
 
