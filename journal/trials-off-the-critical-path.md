@@ -112,7 +112,19 @@ I expected [a quicker start and exit](starting-and-ending.md) to close most of i
 
 Only `xarray_pipeline` and `member_figures` gained by more than their runs' spread. The first two have no trials, so their last two columns are the same program, from 25.7 s to 37.4. They store
 gigabytes twice and sync them, and I suspect the disk that five runs shared; I did not measure that. The earlier 1.04 with the declaration came from runs on an emptier machine, and does not stand.
-The other five studies' runs were lost to a time limit that I had set too low.
+
+The other five studies' first runs were lost to a time limit that I had set too low. A second try, on a noisier machine and without the old code, ran out of time before `sklearn_bootstrap`:
+
+| Study | Pool | Dask | 13b6b75f | Declared |
+| --- | --- | --- | --- | --- |
+| `climlab_sweep` | 30.8, 33.6, 34.4 | 35.5, 41.9, 48.2 | 62.3, 53.1, 52.9 | 38.3, 37.9, 29.9 |
+| `f2py_legs` | 22.8, 23.7, 19.7 | 23.2, 23.6, 21.7 | 26.4, 26.2, 29.7 | 23.8, 23.9, 27.8 |
+| `fair_ensemble` | 31.4, 31.6, 26.0 | 38.7, 27.3, 40.1 | 26.2, 28.1, 27.6 | 29.4, 30.4, 29.5 |
+| `scipy_calibration` | 32.3, 34.8, 30.8 | 53.2, 48.3, 43.2 | 53.6, 53.7, 50.1 | 39.4, 42.4, 49.5 |
+
+`scipy_calibration` took 1.10 times the pool in the earlier table. Whether 1.66 is the machine or a regression is not known: time it first, old and new in turn.
+The line-by-line runs were made on another machine. Eight studies had its digests. `climlab_sweep` and `fair_ensemble` had others, in all four ways alike, the pool included.
+I suspect the processor, and did not check.
 
 `xarray_lazy` finishes, in parallel. Its calls load a read argument, so a worker has to read the files again to see that the values are unchanged, which is a tenth
 of each call. The script encodes each dataset four times, for 0.4 s a call. An unedited `--reuse` of each study ran no call, and `--dry-run` said so.
