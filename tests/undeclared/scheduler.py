@@ -2,7 +2,7 @@
 
 The *actors* are the script's thread, the one that shows outputs, the one that retires tasks, and a
 task that asks before each of its steps. Only one runs at a time. A thread can lose its turn at any
-line of `tessel.paths`, and is likeliest to just after it has changed the disk.
+line of `tessel.paths` or of retirement, and is likeliest to just after it has changed the disk.
 """
 
 import gc
@@ -22,6 +22,8 @@ PATIENCE_SECONDS = 3.0
 CHANGES = {f"os.{each}" for each in "rename link symlink remove mkdir rmdir utime chmod".split()}  # noqa: SIM905
 LOCKS = type(threading.Lock()), type(threading.RLock())
 NAMES = "script", "show", "retire", "task"
+PACKAGES = "tessel.paths", "tessel.script.retirement", "tessel.undo"  # Their locks are replaced.
+FOLDERS = "/tessel/paths/", "/tessel/script/retirement/"
 
 
 class Lock:
@@ -58,7 +60,7 @@ class Scheduler:
         self._is_retiring = self._has_changed = False
         self.begin(0, ())
         session = engine.get()
-        self._files, self._link = session._files, session._link
+        self._files, self._link, self._retirer = session._files, session._link, session._retirer
         self._take_over()
 
     @property
@@ -87,9 +89,9 @@ class Scheduler:
         self._own.name = name
 
     def _take_over(self):
-        shower, retirer, link, locks = self._files._shower, self._files.retirer, self._link, {}
+        shower, retirer, link, locks = self._files._shower, self._retirer, self._link, {}
         for each in gc.get_objects():
-            if str(type(each).__module__).startswith(("tessel.paths", "tessel.undo")):
+            if str(type(each).__module__).startswith(PACKAGES):
                 for name, value in list(getattr(each, "__dict__", {}).items()):
                     if isinstance(value, LOCKS):
                         setattr(each, name, locks.setdefault(value, Lock(value, self)))
@@ -144,7 +146,7 @@ class Scheduler:
 
     def _trace_call(self, frame, *_):
         file = frame.f_code.co_filename
-        is_watched = self.actor and self._odds and "/tessel/paths/" in file
+        is_watched = self.actor and self._odds and any(map(file.__contains__, FOLDERS))
         return self._trace_line if is_watched and not file.endswith("retirer.py") else None
 
     def _trace_line(self, frame, event, _):

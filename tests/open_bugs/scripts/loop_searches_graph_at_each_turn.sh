@@ -6,7 +6,7 @@
 "$PYTHON" -c "import networkx" 2> /dev/null || needs networkx
 cat > job.py <<'P'
 import networkx as nx, tessel
-from tessel.usercode.gating import kinds
+from tessel.script.gating import kinds
 class Mark:
     pass
 G, flow, table, met = nx.path_graph(5000), tessel.task(abs), {}, []

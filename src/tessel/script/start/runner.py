@@ -17,7 +17,6 @@ from tessel.client.options import RunOptions
 from tessel.script import engine
 from tessel.script.start import startup
 from tessel.system import hash_seed
-from tessel.values import origin
 
 _OWN_FOLDER = os.path.dirname(tessel.__file__) + os.sep
 _PRELOADED = "TESSEL_PRELOADED"
@@ -47,6 +46,7 @@ def run(options: RunOptions, on_start: Callable[[], None] = lambda: None) -> NoR
 
     def execute() -> None:
         from tessel.script.gating import loader
+        from tessel.values import origin  # Only now, since it notes the environment as it loads.
 
         tree = loader.parse(file, data)
         if is_inline:
