@@ -264,12 +264,9 @@ def test_turns_that_take_much_memory_for_a_moment_get_no_finishers(run, tmp_path
         if not IS_LINE_BY_LINE:
             from tessel.script.ahead import forking
             forking._MOST_BYTES = 2**27
-        def turn(member):
+        for member in range(MEMBERS):
             first = float(model(member, counts=False)) + np.ones(2**23)[-1]
             print(model(member, first))
-        turn(0)  # Outside the loop, so that its peak is known before there is any scout.
-        for member in range(1, MEMBERS):
-            turn(member)
         """
     trace = tmp_path_factory.mktemp("scouts") / "trace"
     assert run(text, TESSEL_AHEAD_TRACE=str(trace)).report["ahead: adopted"] > 0
