@@ -2,28 +2,14 @@
 
 from pathlib import Path
 
-import msgspec
-
 from tessel.cli import logbooks, options, tables
 from tessel.cli.options import command, flag, number
-from tessel.logbook import storage
-from tessel.logbook.arguments import spell
-from tessel.logbook.entries import FailedCall, Run
+from tessel.logbook.entries import Run
+from tessel.logbook.failures import Failed, failed_calls
 from tessel.protocol.wording import harmless, plural, some_of
 from tessel.system.errors import ClusterError
 
 _MOST_IN_FULL = 10
-
-
-class _Failed(msgspec.Struct):
-    call: str
-    site: str
-    node: str
-    error: str
-    is_checked: bool  #: If not, it may only have read an undeclared file too early.
-    printed: str
-    traceback: str = ""
-    logs: dict[str, str] = {}
 
 
 @command(
@@ -38,7 +24,7 @@ def failed(job: str, directory: Path | None, wanted: int | None, full: bool, jso
     runs = {run.number: run for run in logbooks.runs_of(job, directory)}
     if (run := runs.get(wanted or max(runs))) is None:
         raise ClusterError(f"the logbook has no run {wanted}, only {some_of([*map(str, runs)])}")
-    calls = _failures(run)
+    calls = list(failed_calls(run).values())
     if json:
         tables.show_json(calls)
         return
@@ -55,27 +41,7 @@ def failed(job: str, directory: Path | None, wanted: int | None, full: bool, jso
         print(f"Run {last.number} had {last.failed:,}; add `--run {last.number}`.")
 
 
-def _failures(run: Run) -> list[_Failed]:
-    """In program order."""
-    latest: dict[int, FailedCall] = {}
-    for batch in storage.read(run, storage.FAILED, list[FailedCall]):
-        latest = {each.call.ticket: each for each in batch} | latest
-    standing, unchecked = sorted(latest.keys() - run.withdrawn), set(run.unchecked)
-    return [_describe(latest[ticket], run, ticket not in unchecked) for ticket in standing]
-
-
-def _describe(entry: FailedCall, run: Run, is_checked: bool) -> _Failed:
-    where = run.lines[entry.call.site].site, entry.node
-    printed = entry.printed.decode(errors="replace")
-    call = _Failed(spell(entry.call, run.lines), *where, entry.crash, is_checked, printed)
-    if failure := entry.failure:
-        call.error = f"{failure.type_name}: {failure.message}".removesuffix(": ")
-        call.traceback = failure.traceback.partition("\n")[2]
-        call.logs = {name: text.decode(errors="replace") for name, text in failure.logs}
-    return call
-
-
-def _show(call: _Failed, run: Run, *, in_full: bool) -> None:
+def _show(call: Failed, run: Run, *, in_full: bool) -> None:
     node = f"on {harmless(call.node)}" if call.node else "in an earlier run"
     print(f"\n{logbooks.short(call.site, run)}: {harmless(call.call)} failed {node}")
     if not call.is_checked:

@@ -62,6 +62,7 @@ def _with_kept_paths(words: list[str]) -> list[str]:
     flag("--keep", "resume from the files as they are; `--keep PATH` undoes all but that path"),
     option("--keep-path", dest="kept_paths", action="append", default=[], type=Path, help=SUPPRESS),
     flag("--undo", "resume from the job's first files, and save your changes that are in the way"),
+    flag("--keep-going", "after a failure, finish the calls that do not depend on it"),
     flag("--reuse", "keep the results, and skip the calls that an earlier such run has done"),
     flag("--dry-run", "say which calls would run, and why; the script runs, and is then undone"),
     option(
@@ -101,6 +102,8 @@ def run(
         sys.exit("tessel: --trace shows a parallel run, and cannot go with --sequential or --check")
     if given["reuse"] and (given["sequential"] or given["check"]):
         sys.exit("tessel: --sequential and --check run every call, and cannot go with --reuse")
+    if given["keep_going"] and (given["sequential"] or given["check"]):
+        sys.exit("tessel: --sequential and --check store no call, and cannot go with --keep-going")
     if given["keep"] and given["undo"]:
         sys.exit("tessel: --keep undoes nothing, and cannot go with --undo; `--keep PATH` can")
     if given["fresh"] and (given["undo"] or given["kept_paths"]):

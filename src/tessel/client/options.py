@@ -34,6 +34,7 @@ class RunOptions(NamedTuple):
     keep: bool = False  #: A resume undoes nothing.
     kept_paths: Sequence[Path] = ()  #: It undoes all but these.
     undo: bool = False  #: It undoes all, and saves what is in the way.
+    keep_going: bool = False  #: See `script.keep_going`.
     dry_run: DryRun | None = None
     has_flags: bool = True  #: False unless this is `tessel run`.
     is_resumable: bool = True  #: False if no later run could have this job's name.

@@ -53,6 +53,7 @@ class _Ending:
     ticket: int  # The next.
     unwritten: dict[Handle, int]  # The open files, and how many bytes each has yet to write.
     is_at_call: bool = False  # No line has run since the call that failed.
+    place: int = 0  # In the log.
     reopened: dict[str, int] = field(default_factory=dict)  # Their paths' next uses, in the log.
 
 
@@ -75,6 +76,7 @@ class Ahead:
         self._latest: _Ending | None = None
         self._went_on = 0  # The ticket of the last call that was made in no handler or clean-up.
         self._last_call = 0, 0  # Its ticket and its line, if any file was open.
+        self._is_past = False  # See `go_past`.
         self._cell_has_calls = self._has_overtaken = False
         self._open_at_call: dict[Handle, tuple[int, ...]] = {}  # At the cell's first call with it.
         self._shells_own: set[str] = set()
@@ -146,11 +148,40 @@ class Ahead:
             self._run.mark(2 * ticket)
 
     def saw_raise(self, ticket: int) -> None:
+        if self._is_past:
+            return
         self._latest = self._raised.setdefault(ticket, self._begin_ending())
         self._latest.is_at_call = self._last_call == (
             ticket,
             self._cleanups.line_of(sys._getframe()),
         )
+
+    def obstacle(self, ticket: int) -> str:
+        """Say why not all that the script does from now on could go back to this failure."""
+        if self._run.keeps:
+            return "under --keep, what they write would stay after a kill"
+        if self._run.has_given_up or ticket < self._released:
+            return "their changes of files could not be undone"
+        self._held.look(self._link.next_ticket, [])
+        ending = self._raised.get(ticket)
+        for handle in self._held.at(ticket):
+            path, text = handle.at(ticket)
+            then = ending.unwritten.get(handle, 0) if ending else 0
+            is_touched = ending and (then, ending.place) != (handle.count_unwritten(), next_step())
+            if handle in self._held.open.values() and path not in hooks.ordered_paths:  # noqa: SIM102
+                if is_touched or not text:
+                    return f"{path} is open, and could not go back. Open it inside the loop"
+        return ""
+
+    def go_past(self, ticket: int) -> None:
+        """This failure will end the run. What handlers have done for it stays, and no more."""
+        self._is_past, self._latest = True, None
+        self._failed.add(ticket)
+        if ending := self._raised.get(ticket):
+            calls = [range(ticket, ticket + 1)]
+            self._tidyings.append(_Tidying(calls, ending.place, next_step(), {""}))
+        self._raised.clear()
+        self._run.mark(2 * self._link.next_ticket - 2)  # As if no error had come since that call.
 
     def saw_last_line(self) -> None:
         self._ended = self._ended or self._begin_ending()
@@ -275,7 +306,8 @@ class Ahead:
             self._run.mark(2 * ticket - 1)
         if held.open or held.opened:
             held.look(ticket, [])
-        return _Ending(ticket, {each: each.count_unwritten() for each in held.open.values()})
+        unwritten = {each: each.count_unwritten() for each in held.open.values()}
+        return _Ending(ticket, unwritten, place=next_step())
 
 
 @contextmanager

@@ -159,6 +159,7 @@ class Describer:
         resolve: Callable[[object], object],
     ) -> None:
         self.forgotten: set[str] = set()  #: In a scout: the outputs of the last turn that it left.
+        self.before_path: Callable[[str, int], None] | None = None  #: Told each, and its mode.
         self._table, self._names, self._snapshots, self._scratch = table, names, snapshots, scratch
         self._disk, self._publisher, self._history = disk, publisher, history
         self._looks, self._resolve, self._discard = looks, resolve, snapshots.discard
@@ -420,6 +421,8 @@ class Describer:
         """An operation that changes a path does not read what the links in it lead to."""
         name, count = self.name(operand.spelling), len(self._linked)
         self._directory = name.directory or self._directory
+        if self.before_path:
+            self.before_path(name.real, operand.mode)
         described = self._general_path(operand.mode, STR, operand.spelling, name)
         if operand.mode & WRITE:
             del self._linked[count:]
@@ -435,6 +438,8 @@ class Describer:
             name = self.name(spelling)
         self._directory = name.directory or self._directory
         path = name.real
+        if self.before_path:
+            self.before_path(path, mode)
         entry = self._entries.get(path)
         if (
             entry is None

@@ -20,6 +20,7 @@ from tessel.paths.history import History
 from tessel.paths.hooks import unwatched
 from tessel.paths.names import Names, parents
 from tessel.paths.operands import GONE
+from tessel.paths.past_failure import PastFailure
 from tessel.paths.publish import Publisher
 from tessel.paths.renamed import keeping_links
 from tessel.paths.repeats import Repeats, SitesPaths
@@ -149,6 +150,9 @@ class Files:
         parts = table, names, snapshots, scratch, disk, publisher, describer, looks, ahead
         self.for_scouts = ForScouts(
             self._lock, table, disk, publisher, self._shower, describer, looks
+        )
+        self.past_failure = PastFailure(
+            link, disk.run, table, history, publisher, describer, ahead, fail
         )
         self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()

@@ -51,6 +51,9 @@ class Engine:
         """End the run, given what the script raised. Return what to report in its place."""
         return error
 
+    def sum_up(self) -> None:
+        """The run has ended, and its error has been shown."""
+
 
 def is_plain() -> bool:
     """Whether tasks run where they are called: in a worker or forked child, or after the job."""

@@ -62,6 +62,8 @@ class Failures:
         self.awaited: dict[int, int] = {}  #: By ticket: the thread whose call waits for it.
         self._deaf: set[int] = set()  # Threads.
         self.may_stand = True  #: False once the run is ending.
+        #: The failure that ends the run, if the script is going on past it; see `keep_going`.
+        self.final: tuple[int, BaseException] | None = None
         self._standing: set[int] = set()
         self._by_site: dict[int, list[int]] = {}  # Tickets that have yet to stand.
         self._lock = threading.Lock()
@@ -238,6 +240,8 @@ class Failures:
 
     def earliest_fatal(self, ending: BaseException | None) -> tuple[int, BaseException] | None:
         """Return the first failure that a sequential run would not have got past."""
+        if self.final:
+            return self.final
         last = self.ticket_of(ending)
         found = [
             (ticket, error)
@@ -255,9 +259,26 @@ class Failures:
             self._stray.remove(first[0])
         return first
 
+    def end_with(self, final: tuple[int, BaseException]) -> None:
+        """The next run tries it again, and all later ones, even if this one is killed."""
+        self.retry_on_resume(final[1])
+        self.final = final
+
+    def drop(self, error: BaseException) -> Report | None:
+        """The script goes on though no handler has caught this. Return its report, if any."""
+        ticket = next((ticket for ticket, known in self._errors.items() if known is error), 0)
+        self._stray.update([ticket] * bool(ticket))
+        return self._reports.get(ticket) or (self.last_raised if ticket else None)
+
+    def uncaught_from(self, first: int) -> set[int]:
+        """Return the tickets of this failure, and of the later ones that no handler has had."""
+        last = [self.last_raised.ticket] if self.last_raised and not self.final else []
+        return {each for each in (first, *last, *self._unseen, *self._stray) if each >= first}
+
     def _let_stand(self, report: Report) -> None:
         """The line's other failures go with it, or a loop would wait for the heads for each."""
-        if self.may_stand and origin.has_script and report.ticket not in self._standing:
+        may_stand = self.may_stand and origin.has_script and not self.final
+        if may_stand and report.ticket not in self._standing:
             with self._lock:
                 tickets = [report.ticket, *self._by_site.pop(report.site, ())]
             self._link.let_stand(tickets)

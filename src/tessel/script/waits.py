@@ -70,6 +70,8 @@ class Waiter:
         fallback: Fallback,
     ) -> None:
         self.fallback = fallback
+        #: If so, what a failed task wrote stays pending, so that later calls depend on the failure.
+        self.is_unwitnessed: Callable[[], bool] = bool
         self._link, self._failures, self.awaited = link, failures, failures.awaited
         self._files, self._output, self._lock = files, output, lock
         hooks.replay_updates = self._replay_updates
@@ -248,7 +250,7 @@ class Waiter:
         versions = [cell.version for cell in cells]
         values = self._fetch(versions, known)
         failed = [value for value in values if type(value) is Report]
-        if failed and partial:
+        if failed and partial and not self.is_unwitnessed():
             left = self._fetch(versions, known, partial=True)
             values = list(map(with_old_items, cells, values, left))
         pairs = list(zip(cells, values, strict=True))

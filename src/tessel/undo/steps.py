@@ -76,14 +76,25 @@ class Steps:
         if self._released // _DROPPED_BYTES > before // _DROPPED_BYTES:
             self._log.drop(self._released)
 
+    def changed_since(self, mark: int) -> list[str]:
+        """Return the user's paths that `undo` would deal with, but for those inside others."""
+        records, directory = self._later(mark).values(), self._run.index.directory
+        paths = changed_paths(records)
+        paths = {p for p in paths if not stores.is_inside(p) and leftovers.is_work(p, p, directory)}
+        new = changed_paths(each for each in records if each.kind != Kind.META)
+        paths = {path for path in paths if path in new or not files.is_folder(path)}
+        return sorted(p for p in paths if not files.is_within(os.path.dirname(p), paths))
+
+    def _later(self, mark: int) -> dict[int, Record]:
+        found = self._log.scan(self._released)
+        found = ((r, end) for r, end in found if r.mark >= mark and end not in self._undone)
+        return {end: record for record, end in found if record.state != FAILED}
+
     def undo(
         self, mark: int, stays: Stays, spare: Collection[str], unwritten: Mapping[str, Unwritten]
     ) -> set[str]:
         """Return the paths that keep a change which should have gone."""
-        found = self._log.scan(self._released)
-        found = ((r, end) for r, end in found if r.mark >= mark and end not in self._undone)
-        later = {end: record for record, end in found if record.state != FAILED}
-        whole = self._run.log.records()
+        later, whole = self._later(mark), self._run.log.records()
         appends = rows.Appends(whole)
         with observer.paused():
             parts = _Parts(later, stays, unwritten, appends)

@@ -22,7 +22,7 @@ from tessel.script.ambient.installed import hooks as library_hooks
 from tessel.script.gating import code_cache, empties, library_calls, notices, originals
 from tessel.script.gating.rewrite import rewrite
 from tessel.system import own_threads
-from tessel.usercode.gating import _hooks, entries, looks, sources, turns
+from tessel.usercode.gating import _hooks, entries, looks, skips, sources, turns
 from tessel.usercode.gating.syntax import NAME, hook_name, imported_names
 from tessel.values import after_import, hooks, identity, origin
 from tessel.values.modules import is_user_module
@@ -32,7 +32,7 @@ _ungated: set[CodeType] = set()  # Code that was already loaded when the gate ca
 
 def put_hooks(tree: ast.AST, imported: Collection[str], module: ast.Module | None = None) -> None:
     """Rewrite a tree in place. Its compiled code then needs `bind`."""
-    looping = turns.choose(tree)
+    looping, skipping = turns.choose(tree), skips.choose(tree)
     places = library_calls.Places(tree, imported, is_whole=module is not None)
     empties.add_hooks(tree, imported)
     notices.add_notices(tree, imported)
@@ -43,6 +43,8 @@ def put_hooks(tree: ast.AST, imported: Collection[str], module: ast.Module | Non
     entries.add_hooks(tree)
     if looping:
         turns.add_hooks(tree, looping)
+    if skipping:
+        skips.add_hooks(tree, skipping)
 
 
 def bind(code: CodeType) -> CodeType:
@@ -58,7 +60,7 @@ def _bound(constant: object) -> object:
         return constant
     if name.startswith(turns.PREFIX):
         return turns.Loop(name)
-    homes = _hooks, notices, looks, empties, entries, turns, library_hooks
+    homes = _hooks, notices, looks, empties, entries, turns, skips, library_hooks
     return next(vars(home)[name] for home in homes if name in vars(home))
 
 
@@ -87,7 +89,8 @@ def _compile_module(file: str, text: str, source: str | bytes) -> CodeType:
             tree = ast.parse(source, file)
             return _compile_unbound(tree, file, whole=tree)
 
-    return bind(code_cache.cached(file, text, "gated" + " ahead" * turns.IS_ON, make))
+    form = "gated" + " ahead" * turns.IS_ON + " skips" * bool(skips.listener)
+    return bind(code_cache.cached(file, text, form, make))
 
 
 def compile_text(text: str | bytes, file: str, mode: str, flags: int) -> CodeType:

@@ -111,7 +111,8 @@ def run_to_the_end(execute: Callable[[], None]) -> NoReturn:
                 _run_exit_handlers()  # The script's threads and exit handlers may still call tasks.
         except KeyboardInterrupt as interrupt:
             error = interrupt
-    status = report(engine.get().finish(error))
+    status = report((ending := engine.get()).finish(error))
+    ending.sum_up()
     if is_stranded:
         stranded.exit_with(status)
 
