@@ -94,7 +94,7 @@ def _on_tessel(words: list[str], given: argparse.Namespace) -> tuple[runs.Run, s
         command = [given.tessel, "run", "--cluster", cluster, "--quiet", "--report", report]
         trace = folder.with_name("trace.json")
         command += ["--trace", trace] * given.timeline
-        variables = {"TESSEL_AHEAD": "" if given.without_scouts else "1"}
+        variables = {"TESSEL_AHEAD": "0" if given.without_scouts else "1"}
         peak, has_ended = [0], threading.Event()
         if given.memory:
             threading.Thread(target=_watch, args=(str(report), peak, has_ended)).start()

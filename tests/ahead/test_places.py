@@ -49,6 +49,7 @@ class Follower:
 @pytest.fixture
 def follow(monkeypatch, tmp_path):
     monkeypatch.setattr(turns, "IS_ON", True)
+    monkeypatch.setattr(turns.clauses, "are_live", True)
     # The test's own frames must not count as the user's.
     monkeypatch.setattr(sources, "is_users", lambda file: file.startswith(str(tmp_path)))
     monkeypatch.setattr("tessel.script.ahead.frames._spots", {})

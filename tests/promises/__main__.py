@@ -118,7 +118,6 @@ def run_load(given, history, cluster, testbed=None):
         load.fixed["nonces"] = "unlogged"
     if given.ahead:
         load.fixed["loops"] = 8
-        load.env["TESSEL_AHEAD"] = "1"
     if given.large or given.tours or given.twins:
         site = EAGER_MASTER + EAGER_FOLDS if given.large else IN_MASTER
         site += EAGER_TOURS * given.tours + COUNTED_TWINS * given.twins
