@@ -11,7 +11,7 @@ import pytest
 
 from tests.support.commands import TIMEOUT_SECONDS, wait_until
 from tests.support.folders import shared_folder
-from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
+from tests.support.scripts import NO_SCOUTS, SCRIPT, assert_same, run_with_oracle, write_files
 from tests.support.stores import stores_of
 
 PRELUDE = """
@@ -260,7 +260,8 @@ def test_scratch_is_freed_while_the_script_runs(cluster, tmp_path):
             barrier()
     """
     write_files(tmp_path, script(lines))
-    assert cluster.runner.run(tmp_path).report["stored_peak_bytes"] < 40_000_000
+    # Scouts would store later turns' files, as far as the disks have room.
+    assert cluster.runner.run(tmp_path, env=NO_SCOUTS).report["stored_peak_bytes"] < 40_000_000
 
 
 def test_closed_pipe_stops_the_script(cluster, tmp_path):

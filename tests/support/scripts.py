@@ -22,6 +22,8 @@ SCRIPT = "script.py"
 
 # A task gets one math-library thread by default, and float results depend on the number.
 ONE_THREAD = {f"{name}_NUM_THREADS": "1" for name in ("OMP", "OPENBLAS", "MKL", "NUMBA")}
+#: Only for a test that is about a serial loop, or about counts that speculation rightly changes.
+NO_SCOUTS = {"TESSEL_AHEAD": "0"}
 
 
 @dataclass(frozen=True)
