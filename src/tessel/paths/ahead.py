@@ -54,6 +54,7 @@ class _Ending:
     unwritten: dict[Handle, int]  # The open files, and how many bytes each has yet to write.
     is_at_call: bool = False  # No line has run since the call that failed.
     place: int = 0  # In the log.
+    stamps: dict[Handle, tuple[int, ...]] = field(default_factory=dict)  # Of the open files.
     reopened: dict[str, int] = field(default_factory=dict)  # Their paths' next uses, in the log.
 
 
@@ -164,19 +165,19 @@ class Ahead:
             return "their changes of files could not be undone"
         self._held.look(self._link.next_ticket, [])
         ending = self._raised.get(ticket)
-        for handle in self._held.at(ticket):
-            path, text = handle.at(ticket)
-            then = ending.unwritten.get(handle, 0) if ending else 0
-            is_touched = ending and (then, ending.place) != (handle.count_unwritten(), next_step())
-            if handle in self._held.open.values() and path not in hooks.ordered_paths:  # noqa: SIM102
-                if is_touched or not text:
-                    return f"{path} is open, and could not go back. Open it inside the loop"
+        for handle in self._held.open.values():
+            if ticket not in handle.calls or handle.path in hooks.ordered_paths:
+                continue
+            is_touched = ending and ending.stamps.get(handle) != handle.stamp()  # By a handler.
+            if is_touched or not handle.at(ticket)[1]:
+                return f"{handle.path} is open, and could not go back. Open it inside the loop"
         return ""
 
     def go_past(self, ticket: int) -> None:
         """This failure will end the run. What handlers have done for it stays, and no more."""
         self._is_past, self._latest = True, None
         self._failed.add(ticket)
+        self._note_tidying([], "")
         if ending := self._raised.get(ticket):
             calls = [range(ticket, ticket + 1)]
             self._tidyings.append(_Tidying(calls, ending.place, next_step(), {""}))
@@ -307,7 +308,8 @@ class Ahead:
         if held.open or held.opened:
             held.look(ticket, [])
         unwritten = {each: each.count_unwritten() for each in held.open.values()}
-        return _Ending(ticket, unwritten, place=next_step())
+        stamps = {each: each.stamp() for each in unwritten}
+        return _Ending(ticket, unwritten, place=next_step(), stamps=stamps)
 
 
 @contextmanager

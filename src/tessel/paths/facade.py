@@ -152,7 +152,7 @@ class Files:
             self._lock, table, disk, publisher, self._shower, describer, looks
         )
         self.past_failure = PastFailure(
-            link, disk.run, table, history, publisher, describer, ahead, fail
+            self._lock, link, disk.run, table, history, publisher, describer, ahead, fail
         )
         self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import threading
 from collections.abc import Callable
 from contextlib import suppress
 from stat import S_ISDIR
@@ -31,6 +32,7 @@ _BATCH = 256
 class PastFailure:
     def __init__(
         self,
+        lock: threading.RLock,
         link: Link,
         run: undo.Run,
         table: Table,
@@ -43,7 +45,7 @@ class PastFailure:
         self._link, self._run, self._table, self._history = link, run, table, history
         self._publisher, self._describer, self._fail = publisher, describer, fail
         self.obstacle, self.leave_line_by_line = ahead.obstacle, ahead.go_past
-        self._spoilt: dict[str, Report] = {}
+        self._lock, self._spoilt = lock, dict[str, Report]()
 
     def begin(self, ticket: int) -> None:
         """The run will end with this failure, whatever the script does until then."""
@@ -51,8 +53,12 @@ class PastFailure:
 
     def spoil(self, failure: Report) -> None:
         """A call that reads what this one has left half written depends on its failure."""
-        entries = self._table.entries.copy()
-        self._spoilt |= {path: failure for path in entries if entries[path].ticket == failure.ticket}
+        with self._lock, hooks.unwatched:
+            entries = self._table.entries
+            paths = [path for path in entries if entries[path].ticket == failure.ticket]
+            # The rest of the turn mostly does, and later calls are known by where their inputs are.
+            self._publisher.publish(path for path in paths if not _is_scratch(path))
+        self._spoilt |= dict.fromkeys(paths, failure)
         if self._spoilt and not self._describer.before_path:
             self._describer.before_path = self._before_path
             hooks.listen(dict.fromkeys(("os.remove", "shutil.rmtree"), self._before_removal))

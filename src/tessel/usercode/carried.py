@@ -15,7 +15,7 @@ from tessel.usercode.gating.syntax import children, walk
 
 def why_needed(loop: ast.For, line: int, frame: FrameType) -> str:
     """Return why later turns need one that has stopped at this line, or "" if they seem not to."""
-    if turns.may_end(loop):
+    if turns.may_end_early(loop):
         return "a turn's result may end that loop"
     before = [each for each in loop.body if each.lineno <= line]
     names = frame.f_globals | frame.f_locals

@@ -103,7 +103,7 @@ class KeepGoing:
             return why
         if (own := failures.ticket_of(error)) is None:
             return "a handler has called tasks since the failure"
-        link.wait_until(lambda: link.settled > own or bool(failures.earliest_unseen()))
+        link.wait_aside(lambda: link.settled > own or bool(failures.earliest_unseen()))
         final = failures.earliest_fatal(error)
         assert final is not None
         if why := self._files.past_failure.obstacle(final[0]):

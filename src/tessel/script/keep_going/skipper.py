@@ -65,13 +65,14 @@ class Skipper:
         return True
 
     def on_end(self, place: Position, frame: FrameType) -> None:
-        if self._gaps and self._gaps.pop(run := (place, id(frame)), None):
+        if (run := (place, id(frame))) in self._gaps:
+            del self._gaps[run]
             raise Incomplete(run)
 
     def items_left(self, place: Position, frame: FrameType) -> Iterator[Any] | None:
         if self._restarting != (place, id(frame)):
             return None
-        self._restarting, end = None, iter(lambda: self.on_end(place, frame), None)
+        self._restarting, end = None, map(self.on_end, [place], [frame])
         return itertools.chain(self.iterators[place, id(frame)], end)
 
 
