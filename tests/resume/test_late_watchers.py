@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 
 from tessel.system.renames import identity_of
-from tessel.undo import seals, watcher
+from tessel.undo import seals, survivors, watcher
 from tessel.undo.jobs import Index
-from tests.support.scripts import EMBEDDED, SCRIPT, write_files
+from tests.support.scripts import EMBEDDED, PYTHON, SCRIPT, write_files
 from tests.support.stores import kill_with_watcher, watcher_of
 
 SOURCE = """
@@ -29,6 +29,17 @@ SOURCE = """
             time.sleep(0.01)
         sys.exit(1)
 """
+
+
+@pytest.mark.parametrize("runner", [EMBEDDED, PYTHON], ids=["run", "python"])
+def test_a_stopped_run_is_sealed_before_its_command_returns(runner, tmp_path):
+    write_files(tmp_path / "study", {SCRIPT: SOURCE, "state": "0"})
+    with runner.start(tmp_path / "study", stdin=str(tmp_path / "gate")) as running:
+        running.wait_for(lambda: "waiting" in running.stderr, "the update")
+        run, _ = watcher_of(running)
+        (tmp_path / "gate").touch()
+        assert running.process.wait() == 1  # With a timeout this would poll, and so come late.
+        assert not survivors.is_held(f"{run}/watch") and os.path.exists(f"{run}/seal")
 
 
 def stop_and(command, top, has_noticed):

@@ -196,6 +196,12 @@ void close_logs(void) {
     give_log_lock();
 }
 
+/* For a process whose threads have all gone. */
+void unmap_logs(void) {
+    for (Mapping *each = mappings; each < mappings + mapping_count; each++)
+        RAW(munmap, each->start, each->bytes);
+}
+
 bool take_log_lock(void) {
     if (!head || head->finished)
         return false;

@@ -261,6 +261,7 @@ extern THREADS_OWN long own_mark;
 typedef enum { FIRST, LATER, ONLOOKER } Role;
 int open_logs(const char *run, Role role);
 void close_logs(void);
+void unmap_logs(void);
 int hold_file(const char *name, long number);
 const char *run_folder(void);
 bool take_log_lock(void); /* Returns false, with no lock, if nothing is being logged. */

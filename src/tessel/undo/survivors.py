@@ -72,7 +72,9 @@ def end(run: LoggedRun, notify: Notify) -> None:
 
 def await_seal(run: LoggedRun) -> None:
     """If a run has just ended, let its watcher seal it."""
-    if not files.exists(f"{run.folder}/seal") and not is_held(f"{run.folder}/alive"):
+    is_sealing = files.exists(f"{run.folder}/ended")  # Then the watcher itself holds `alive`.
+    has_ended = is_sealing or not is_held(f"{run.folder}/alive")
+    if has_ended and not files.exists(f"{run.folder}/seal"):
         _outwait_watcher(run)
 
 

@@ -4,6 +4,7 @@ import ctypes
 import os
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from tessel.intercept.layout import HEAD_BYTES
 from tessel.intercept.preload import loaded
@@ -88,14 +89,23 @@ class _StreamFunctions(ctypes.Structure):
 
 
 def remove_at_exit(file: str) -> None:
-    """Remove the last file of a job's store, and the store, as this process ends. See `witness.c`.
+    """Remove the last file of a job's store, and the store, as this process ends."""
+    _as_last_act(loaded().tessel_log_remove_after_exit, file)
+
+
+def seal_before_return(run: LoggedRun) -> None:
+    """Have this process's parent hear of its exit only when the watcher is done with the files."""
+    _as_last_act(loaded().tessel_log_seal_before_return, run.folder)
+
+
+def _as_last_act(function: Any, path: str) -> None:
+    """Have a function of `witness.c` called with a path as this process ends.
 
     Finalizers, exit handlers and destructors can take any time, and a kill among them must find the
     step not taken. Only the flushing of streams comes after those, so this is a stream's `write`.
     """
     library = ctypes.CDLL("libc.so.6")
     library.strdup.restype = library.fopencookie.restype = ctypes.c_void_p
-    path, remove = os.fsencode(file), loaded().tessel_log_remove_after_exit
-    functions = _StreamFunctions(write=ctypes.cast(remove, ctypes.c_void_p))
-    stream = library.fopencookie(ctypes.c_void_p(library.strdup(path)), b"w", functions)
-    library.fputc(0, ctypes.c_void_p(stream))
+    functions = _StreamFunctions(write=ctypes.cast(function, ctypes.c_void_p))
+    cookie = ctypes.c_void_p(library.strdup(os.fsencode(path)))
+    library.fputc(0, ctypes.c_void_p(library.fopencookie(cookie, b"w", functions)))
