@@ -278,6 +278,13 @@ def test_with_the_switch_off_there_is_no_scout(run):
     assert "ahead: scouts" not in run(text, TESSEL_AHEAD="0").report
 
 
+def test_a_bad_switch_is_refused(runner, tmp_path):
+    write_files(tmp_path, {"script.py": "import tessel; print(tessel.task(abs)(-1))"})
+    outcome = runner.run(tmp_path, env={"TESSEL_AHEAD": "off"})
+    assert (outcome.stdout, bool(outcome.status)) == ("", True)
+    assert "TESSEL_AHEAD must be 0, which turns run-ahead off, or 1, not 'off'" in outcome.stderr
+
+
 #: Only a scout gets to the second turn with the first one's result missing.
 ASTRAY = """
     done = set()

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from tests.insight.test_why import await_limits, is_worst
 from tests.support.commands import TESSEL, Command, tessel
-from tests.support.scripts import CHECK, PYTHON, assert_same, write_files
+from tests.support.scripts import CHECK, NO_SCOUTS, PYTHON, assert_same, write_files
 
 TEXT = (Path(__file__).parents[2] / "docs" / "tutorial.md").read_text()
 
@@ -49,7 +49,8 @@ def test_check_passes_and_why_points_at_the_line_that_the_text_names(tmp_path):
     line = re.search(r"study.py:(\d+)", finding)[1]
     checked = CHECK.run(folder_with(tmp_path, MARKED), "study.py", args=["3"])
     assert checked.status == 0 and "not compared" not in checked.stderr, str(checked)
-    with PYTHON.start(tmp_path, "study.py", args=["100000"]) as running:
+    # The text turns run-ahead off for this.
+    with PYTHON.start(tmp_path, "study.py", args=["100000"], env=NO_SCOUTS) as running:
         limit = await_limits(running, is_worst("sync_in_loop"))["insight"]["limits"][0]
     assert f"study.py:{line}\n    {limit['source']}\n  Why: {limit['problem']}.\n" in finding
     assert limit["site"].endswith(f"study.py:{line}")
