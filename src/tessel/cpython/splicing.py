@@ -1,7 +1,9 @@
-"""Replacing `a is b` by `(a, b) in hook` in compiled code, which may have no source."""
+"""Putting hooks into compiled code, which may have no source."""
 
 import dis
+import inspect
 import itertools
+import sys
 from types import CodeType
 
 _IS, _EXTENDED = dis.opmap["IS_OP"], dis.opmap["EXTENDED_ARG"]
@@ -16,7 +18,9 @@ def _steps(code: CodeType) -> list[tuple[dis.Instruction, int]]:
     return [(step, end - step.offset - 2) for step, end in zip(steps, ends, strict=True)]
 
 
-_CACHES = {step.opname: size for step, size in _steps(compile("a in b", "", "eval"))}
+_CACHES = {s.opname: size for s, size in _steps(compile("c if a in b else d", "", "eval"))}
+_JUMP_IF_FALSE = next(name for name in _CACHES if name.endswith("IF_FALSE"))
+_LOAD_CELL = "LOAD_CLOSURE" if sys.version_info < (3, 13) else "LOAD_FAST"
 
 
 def identity_tests(code: CodeType) -> dict[int, int]:
@@ -31,17 +35,57 @@ def identity_tests(code: CodeType) -> dict[int, int]:
 
 
 def with_hook_for_is(code: CodeType, hook: object) -> CodeType:
-    """Inner code stays as it is."""
+    """Replace `a is b` by `(a, b) in hook`. Inner code stays as it is."""
     if not (tests := identity_tests(code)):
         return code
+    pair, at = _encode("BUILD_TUPLE", 2), len(code.co_consts)
+    return _replacing(
+        code, {offset: pair + _is_in(at, is_not) for offset, is_not in tests.items()}, hook
+    )
+
+
+def parameters_of(code: CodeType) -> tuple[str, ...]:
+    """Return the positional ones, then those by keyword only, then any `*args` and `**kwargs`."""
+    starred = code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)
+    return code.co_varnames[: code.co_argcount + code.co_kwonlyargcount + starred.bit_count()]
+
+
+def with_entry_hook(code: CodeType, gate: object, hook: object) -> CodeType:
+    """Begin a plain function with `if None in gate and values in hook: return -hook`.
+
+    The values are those of its `parameters_of`, and then the cells of its closure.
+    """
+    first, names = len(code.co_consts), parameters_of(code)
+    own = len({*code.co_varnames, *code.co_cellvars})
+    loads = [
+        *(
+            _encode("LOAD_DEREF" if n in code.co_cellvars else "LOAD_FAST", at)
+            for at, n in enumerate(names)
+        ),
+        *(_encode(_LOAD_CELL, own + at) for at in range(len(code.co_freevars))),
+    ]
+    rest = (
+        _encode("LOAD_CONST", first + 2) + _encode("UNARY_NEGATIVE", 0) + _encode("RETURN_VALUE", 0)
+    )
+    values = b"".join(loads) + _encode("BUILD_TUPLE", len(loads))
+    for test in values + _is_in(first + 2), _encode("LOAD_CONST", first) + _is_in(first + 1):
+        rest = test + _encode(_JUMP_IF_FALSE, len(rest) // 2, _CACHES[_JUMP_IF_FALSE]) + rest
+    start, cache = next(each for each in _steps(code) if each[0].opname == "RESUME")
+    hooked = _replacing(code, {start.offset: _encode("RESUME", 0, cache) + rest}, None, gate, hook)
+    return hooked.replace(co_stacksize=max(code.co_stacksize, len(loads), 2))
+
+
+def _is_in(constant: int, is_not: int = 0) -> bytes:
+    return _encode("LOAD_CONST", constant) + _encode("CONTAINS_OP", is_not, _CACHES["CONTAINS_OP"])
+
+
+def _replacing(code: CodeType, new: dict[int, bytes], *constants: object) -> CodeType:
+    """Return code with other instructions at these offsets, and further constants."""
     steps = _steps(code)
     pieces = {
         step.offset: b"" if step.opcode == _EXTENDED else _encode(step.opname, step.arg or 0, cache)
         for step, cache in steps
-    }
-    call = _encode("BUILD_TUPLE", 2) + _encode("LOAD_CONST", len(code.co_consts))
-    for offset, is_negated in tests.items():
-        pieces[offset] = call + _encode("CONTAINS_OP", is_negated, _CACHES["CONTAINS_OP"])
+    } | new
     moved = _aim_jumps(pieces, steps, len(code.co_code))
     handlers = bytearray()
     for entry in dis.Bytecode(code).exception_entries:  # type: ignore[attr-defined]
@@ -53,7 +97,7 @@ def with_hook_for_is(code: CodeType, hook: object) -> CodeType:
     places = [step.positions for step, _ in steps for _ in pieces[step.offset][::2]]
     return code.replace(
         co_code=b"".join(pieces.values()),
-        co_consts=(*code.co_consts, hook),
+        co_consts=(*code.co_consts, *constants),
         co_exceptiontable=bytes(handlers),
         co_linetable=_line_table(places, code.co_firstlineno),
     )

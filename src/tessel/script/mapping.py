@@ -7,7 +7,8 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from tessel.script.tasks import LAZY, Options, Task
+from tessel.script.tasks import Options, Task
+from tessel.values.variants import LAZY
 
 __tessel__ = None  # Code whose module has this name is the user's, or Tessel's.
 _WRAPPER_DEPTH = 4

@@ -96,9 +96,13 @@ def watch_all(code: CodeType) -> CodeType:
     """Do both, and let Numba and workers have the code as it was."""
     watched = watch(watch_inner(code))
     if watched is not code:
-        hooks.unwatched[watched] = code
-        after_import.once("numba.core.bytecode", _show_originals)
+        note_original(watched, code)
     return watched
+
+
+def note_original(hooked: CodeType, original: CodeType) -> None:
+    hooks.unwatched[hooked] = original
+    after_import.once("numba.core.bytecode", _show_originals)
 
 
 def before_exec(code: object, caller: FrameType) -> None:

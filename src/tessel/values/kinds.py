@@ -29,6 +29,8 @@ class Code(NamedTuple):
     variables: dict[str, str] | None = None  #: To set before any import. `dump` fills it in.
     tasks: tuple[str, ...] = ()  #: Keys of the bodies of tasks, if it may ask for their `options`.
     unnamed: dict[str, Any] | None = None  #: See `values.unnamed`.
+    #: By the key of its body: each task that it may call, as a `values.nested.Callee`.
+    callees: dict[str, tuple[Any, ...]] | None = None
 
     def dump(self) -> bytes:
         return dumps((_FORMAT, *self._replace(variables=origin.added_variables())))

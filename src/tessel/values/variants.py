@@ -5,11 +5,14 @@ fingerprint. A worker gives the function one of its own: a task inside a task ru
 """
 
 import functools
+import inspect
 import weakref
 from collections.abc import Callable
 from types import CodeType
 from typing import Any
 
+#: Of code that does its work after the call.
+LAZY = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 #: The code of each function that has been made a task.
 task_code: "weakref.WeakSet[CodeType]" = weakref.WeakSet()
 #: In a worker: the catalog's keys for that code.

@@ -23,6 +23,7 @@ from tessel.values.modules import add_library_folders
 from tessel.values.snapshot import changed_read
 from tessel.worker import unbound
 from tessel.worker.late_writes import LATE_WRITES
+from tessel.worker.nested.entrances import Entrance
 
 _SIGNS_OF_PROPERTIES = b"cached_property", b"__getstate__", b"__reduce"
 #: For each of the user's `lru_cache` functions, what its globals were while it was filled.
@@ -59,6 +60,8 @@ class Program:
         for owner in self._owners.values() if code.tasks else ():  # Some were built earlier.
             if type(owner) is FunctionType:
                 definitions.give_options(owner)
+        #: By the key of its body: each task that this one may call.
+        self.entrances = {key: Entrance(key, each) for key, each in (code.callees or {}).items()}
         self._names = {*code.static, *code.dynamic}
         self.has_finalizers = any(name == "__del__" for _, name in self._names)
         #: Whether its objects may have cached properties, or lazy attributes.
@@ -171,7 +174,9 @@ class Program:
 
     def _add(self, key: str, name: str, data: bytes | None) -> None:
         owner, value = catalog.get(key), ABSENT if data is None else _static_value(key, name, data)
-        value = value.running if type(value) is Body else value
+        if type(value) is Body:
+            entrance = self.entrances.get(catalog.keys.get(id(value), ""))
+            value = entrance.code if entrance else value.running
         definitions.write(owner, name, value)
         self._static.append((owner, name, value))
         if type(owner) is Namespace and value is not ABSENT:
