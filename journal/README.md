@@ -28,6 +28,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [One task and its sync](round-trip.md)
 - [Three million realistic tasks on 51,200 slots](three-million-realistic-tasks.md)
 - [Two terabytes on real machines](two-terabytes.md)
+- [Large states and histories stay on their nodes](states-that-stay.md)
 
 ## Run-ahead
 

@@ -23,7 +23,7 @@ import numpy as np
 
 from bench.clusters import TESSEL
 from bench.fleet import expected, model, studies
-from bench.fleet.judge import judge_crowd, judge_one, judge_study
+from bench.fleet.judge import judge_crowd, judge_machines, judge_one, judge_study
 from bench.fleet.local import VICTIMS, LocalCluster
 from bench.fleet.users import run, run_crowd, running
 from bench.fleet.watch import Watch
@@ -118,23 +118,32 @@ class Rows:
         print(settings, file=sys.stderr)
         with Watch(self._cluster, options.look_every) as watch:
             ran = studies.run(self._cluster, out, "one", "fields.py", settings, options.kill_master)
+        print(f"ran in {ran['synced'] - ran['launched']:.1f} s; checking", file=sys.stderr)
         expected.check_fields(out / "one", settings)
         field_bytes = 8 * model.PERIOD * settings["repeats"]
         kept = field_bytes * len(range(0, members, options.keep_every))
+        summed = field_bytes * members * (years // every["sum_every"])
+        nodes = float(np.mean([sample["nodes"] for sample in watch.samples] or options.nodes))
+        sleeps = expected.ideal_seconds(expected.lengths(settings), self._slots)
         # What is summed must reach the total, and what is kept must be on two disks.
-        summed, nodes = field_bytes * members * (years // every["sum_every"]), options.nodes
         limits = {
-            "slots": expected.ideal_seconds(expected.lengths(settings), self._slots),
+            "slots": sleeps * options.nodes / nodes,  # The dead count only while they lived.
             "cores": np.fromfile(out / "one/cpu.bin")[0] / (nodes * options.cores),
             "links": max((summed + 2 * kept) / nodes, kept) / (options.link_mb * 1e6),
             "disks": 2 * kept / nodes / (options.disk_mb * 1e6),
         }
+        machines = np.fromfile(out / "one/machines.bin", np.uint32)
+        starts = np.fromfile(out / "one/times.bin") - ran["launched"]
+        phases = judge_machines(machines, starts, starts + expected.lengths(settings).ravel())
         shutil.rmtree(out / "one")
-        return judge_study(ran, max(limits.values()), self._slots, watch) | {
+        return judge_study(ran, max(limits.values()), self._slots, watch) | phases | {
+            "answer": "right",
+            "mean_nodes": round(nodes, 1),
             "made_gb": round(field_bytes * members * years / 1e9, 1),
             "limits_s": {name: round(seconds, 1) for name, seconds in limits.items()},
             "stored_gb": [sample["stored_gb"] for sample in watch.samples],
-        }
+            "fullest_node_gb": max((sample["fullest_gb"] for sample in watch.samples), default=0),
+        }  # fmt: skip
 
     def judge(self, out):
         """Figures for a crowd that has run."""

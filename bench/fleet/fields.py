@@ -1,8 +1,10 @@
 """Members step a large state. Each history is reduced, some are summed, and a few are kept."""
 
 import json
+import os
 import sys
 import time
+import zlib
 from pathlib import Path
 
 import model
@@ -28,7 +30,7 @@ def step(state: ReadWrite[np.ndarray], member: int, year: int, history: WriteFil
     spent = time.thread_time()
     model.advance(state, member, year)
     state.tofile(history)
-    return began, time.thread_time() - spent
+    return began, time.thread_time() - spent, zlib.crc32(os.uname().nodename.encode())
 
 
 @task
@@ -56,9 +58,10 @@ for member in range(MEMBERS):
 del state, history
 
 tessel.sync(total).tofile("total.bin")
-(began, stepping), (digests, diagnosing) = (
+(began, stepping, machines), (digests, diagnosing) = (
     zip(*tessel.sync(r), strict=True) for r in (steps, diagnoses)
 )
 np.array(began).tofile("times.bin")
+np.array(machines, np.uint32).tofile("machines.bin")
 np.array(digests, np.uint64).tofile("digests.bin")
 np.array([sum(stepping) + sum(diagnosing)]).tofile("cpu.bin")

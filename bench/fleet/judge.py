@@ -82,6 +82,16 @@ def judge_study(run, ideal, slots, watch):
     }
 
 
+def judge_machines(machines, starts, ends):
+    """Say when half of the machines, 90% and the last had begun a step, and had ended their last."""
+    own = [machines == machine for machine in np.unique(machines)]
+    phases = {
+        "first_step_s": [starts[steps].min() for steps in own],
+        "last_step_s": [ends[steps].max() for steps in own],
+    }
+    return {name: np.percentile(at, [50, 90, 100]).round(1).tolist() for name, at in phases.items()}
+
+
 def _max_min(wants, total):
     for taken, want in enumerate(np.sort(wants)):
         if want >= (level := total / (len(wants) - taken)):

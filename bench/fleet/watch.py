@@ -39,7 +39,11 @@ class Watch:
 
     def _watch(self):
         while not self._ended.wait(self._seconds):
-            sample = self._look()
+            try:
+                sample = self._look()
+            except Exception as error:  # As while the heads elect a leader. The row goes on.
+                print(f"no sample: {error!r}", file=sys.stderr)
+                continue
             self.samples.append(sample)
             print(*(f"{name}={value}" for name, value in sample.items()), file=sys.stderr)
 
@@ -55,6 +59,7 @@ class Watch:
             "submitted": sum(job.submitted for job in state.jobs),
             "done": sum(job.done for job in state.jobs),
             "stored_gb": round(sum(node.stored_bytes for node in nodes) / 1e9, 1),
+            "fullest_gb": round(max((node.stored_bytes for node in nodes), default=0) / 1e9, 1),
             "sent_gb": round(self.sent / 1e9, 1),
             "tmpdir_mb": (shutil.disk_usage(tempfile.gettempdir()).used - self._used) // 10**6,
             **self._own_processes(),

@@ -2,12 +2,15 @@
 
 import random
 from collections import Counter
+from functools import partial
 from unittest import mock
 
 import pytest
 
 from tessel.core.commits import Commits
 from tessel.core.tables import DONE
+from tessel.core.undeclared import trust
+from tessel.node import tours as node_tours
 from tessel.protocol.nodes import Cause, Returned
 from tests.simulator.calm import CORES, LIFTED, NODES, READER, STEP, Script, members, play
 from tests.simulator.faults import Faults
@@ -85,8 +88,9 @@ def story(tmp_path):
     assert tally["toured"] > len(story.starts) / 2
 
 
-@pytest.mark.parametrize(("size", "limit"), [(20, 16), (30_000, 46)])
-def test_a_finished_step_is_soon_durable(story, size, limit):
+@pytest.mark.parametrize(("size", "limit"), [(20, 16), (30_000, 46), (300_000, 46)])
+def test_a_finished_step_is_soon_durable(story, size, limit, monkeypatch):
+    monkeypatch.setattr(trust, "_CALLS", 16)
     story.begin(18, 30, size)
     state, waits = story.world.run.master.graph.tasks.state, []
     for now in range(450):
@@ -271,6 +275,31 @@ def test_coupled_steps_and_long_ones_are_not_held_up(job):
     with touring() as tally:
         assert play(job())[0] == pytest.approx(plain, rel=0.002)
     assert not tally
+
+
+def stored_outputs(script, place):
+    """Play the script in tours. Return the part of the steps that stored that output."""
+    with touring() as tally:
+        graph = play(script)[1].graph
+    steps = [task for task in range(1, graph.count) if graph.tasks.kind[task] == STEP]
+    assert tally["toured"] > len(steps)
+    return sum(graph.versions.checksum[graph.tasks.ticket[t] + place] > 0 for t in steps) / len(
+        steps
+    )
+
+
+def test_a_large_state_is_not_stored_for_other_chains_news(monkeypatch):
+    monkeypatch.setattr(trust, "_CALLS", 16)
+    job = partial(members, 0, 3 * SLOTS, 12, uneven(1.0), sizes=(2**20, 20))
+    deferred = stored_outputs(job(), 1)
+    monkeypatch.setattr(node_tours, "_DEFERRED_BYTES", 10**9)
+    assert deferred < 0.7 * stored_outputs(job(), 1)
+
+
+def test_a_long_reader_of_a_large_file_stays_in_its_chain(monkeypatch):
+    monkeypatch.setattr(trust, "_CALLS", 16)
+    script = members(0, 3 * SLOTS, 12, uneven(1.0), reader=0.2, sizes=(20, 2**20))
+    assert stored_outputs(script, 2) < 0.3
 
 
 def test_a_light_task_that_many_members_read_waits_for_no_step():

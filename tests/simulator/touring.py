@@ -41,9 +41,10 @@ def eagerly():
     """Scale all of their limits down to the fault simulator's programs."""
     times = {"_SHORTEST_LINK_SECONDS": 0.0, "_QUIET_SECONDS": 0.005, "_BALANCE_SECONDS": 0.01}
     counts = {"_LEAST_LINKS": 2, "_MOST_LINKS": 9, "_CORES_A_CHAIN": 1, "_CHAINS_A_CORE": 3}
+    deferring = {"_DEFERRED_BYTES": 4000, "_DEFERRED_BYTES_A_SECOND": 20_000}
     with (
         touring(**times, **counts, _LARGE_BYTES=8000) as tally,
-        mock.patch.multiple(node_tours, SHARED_BYTES=2000, _LARGE_HOLD_SECONDS=0.5),
+        mock.patch.multiple(node_tours, SHARED_BYTES=2000, _LARGE_HOLD_SECONDS=0.5, **deferring),
         mock.patch.multiple(legs, _MAX_SMALL_BYTES=2000, _MAX_FILE_BYTES=60_000),
     ):
         yield tally

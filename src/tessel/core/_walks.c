@@ -572,6 +572,7 @@ static PyObject *cached_values(Walks *self, PyObject *args) {
 typedef struct {
     double price, seconds; /* A short one has no price. */
     double may_join;
+    double worth; /* The most that a side reader may take, if it saves storing the outputs. */
 } Terms;
 
 typedef struct {
@@ -630,23 +631,37 @@ static void meet_reader(Walks *self, Search *search, PyObject *maker, int32_t ta
     Py_DECREF(reader);
 }
 
+/* Add those of the candidates that are worth a turn of their own, beside the next link. */
+static void add_sides(Walks *self, Search *search, double spare) {
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(search->candidates); at++) {
+        PyObject *side = PyList_GET_ITEM(search->candidates, at);
+        PyObject *maker = PyDict_GetItem(search->outside, side); /* The link has none. */
+        double price = terms_of(self, search, number_of(side)).price;
+        if (maker && price <= spare && price <= terms_of(self, search, number_of(maker)).worth) {
+            spare -= price;
+            PyList_Append(search->turn, side);
+            PyDict_DelItem(search->outside, side);
+        }
+    }
+}
+
 static PyObject *follow(Walks *self, PyObject *args) {
     Search search;
     PyObject *link, *choose;
     Py_ssize_t most_links;
-    double least, short_part;
-    if (!PyArg_ParseTuple(args, "O!ny*O!O!ddLO", &PyLong_Type, &link, &most_links, &search.terms,
+    double least, short_part, side_part;
+    if (!PyArg_ParseTuple(args, "O!ny*O!O!dddLO", &PyLong_Type, &link, &most_links, &search.terms,
                           &PySet_Type, &search.alone, &PySet_Type, &search.early, &least,
-                          &short_part, &search.room, &choose)) {
+                          &short_part, &side_part, &search.room, &choose)) {
         return NULL;
     }
     PyObject *tasks = search.turn = PyList_New(0), *links = PyList_New(0);
     search.candidates = PyList_New(0);
     search.inside = PyDict_New();
     search.outside = PyDict_New();
+    Py_ssize_t at = 0; /* The first task whose readers have not been met. */
     for (Py_INCREF(link); !PyErr_Occurred();) {
         double price = terms_of(self, &search, number_of(link)).price;
-        Py_ssize_t at = PyList_GET_SIZE(tasks);
         PyList_Append(tasks, link);
         if (price) {
             PyList_Append(links, link);
@@ -670,6 +685,7 @@ static PyObject *follow(Walks *self, PyObject *args) {
                             : PyObject_CallFunctionObjArgs(choose, search.candidates, link, NULL));
         if (link != NULL) {
             PyDict_DelItem(search.outside, link);
+            add_sides(self, &search, price * side_part);
             PyList_SetSlice(search.candidates, 0, count, NULL);
         }
     }

@@ -111,6 +111,7 @@ class Walks:
         early: set[int],
         least_price: float,
         short_part: float,
+        side_part: float,
         argument_bytes: int,
         choose: Callable[[list[int], int], int],
         /,

@@ -36,6 +36,7 @@ class Pack:
     born: float
     sealed: bool = True
     inherited: bool = False  #: From an earlier run.
+    is_passing: bool = False  #: It holds logs, which are on their way to be replayed.
     wanted: int = 2
     extents: "array[int]" = field(default_factory=lambda: array("i"))
     live: int = 0
@@ -92,7 +93,8 @@ class Copies:
 
     def add_pack(self, pack: Pack) -> None:
         self.packs[pack.number] = pack
-        self._young.append(pack)
+        if not pack.is_passing:
+            self._young.append(pack)
         for host in pack.copies:
             self._packs_of[host][pack] = None
         self._to_review[pack] = None

@@ -22,6 +22,8 @@ _CHAIN_SECONDS, _MAX_CHAIN_SECONDS, _MAX_LARGE_CHAIN_SECONDS = 0.25, 2.0, 30.0
 _CHAIN_OVER_OVERHEAD, _CHAIN_OVER_STORING = 50, 100
 _HORIZON_OVER_CHAIN, _SLACK_OVER_CHAIN = 20, 7
 _STORED_BYTES_A_SECOND = 50e6  # For one core: encoding, two copies and a fetch.
+#: How much longer a chain with time to spare may get, for each byte that is then not stored.
+FREE_SECONDS_A_BYTE = _CHAIN_OVER_OVERHEAD / _STORED_BYTES_A_SECOND
 _STORED_OVER_HANDED = 4
 _LINK_OVER_LIGHT = 20
 _MAX_HELPERS = 64  # For each link.
@@ -153,7 +155,7 @@ class Fuser:
         # A side reader lengthens the chain. That is free while the chain would wait for a core.
         # Large logs fill the links, so then whatever saves bytes saves time.
         is_free = self._ready.has_logs or (draft.saturated and not self._ready.is_critical(link))
-        worth = (_CHAIN_OVER_OVERHEAD if is_free else 1) / _STORED_BYTES_A_SECOND
+        worth = FREE_SECONDS_A_BYTE if is_free else 1 / _STORED_BYTES_A_SECOND
         for side in heavy:
             if side == link:
                 continue

@@ -143,7 +143,8 @@ class Writers:
     def _open(self, host: Host, partner: Host, now: float, *, is_side: bool) -> _Writing:
         number = self.next_pack
         self.next_pack += 1
-        pack = Pack(number, now, sealed=False, copies={host: set(), partner: set()})
+        copies = {host: set[int](), partner: set[int]()}
+        pack = Pack(number, now, sealed=False, is_passing=is_side, copies=copies)
         self._unsealed[number] = host, partner
         self._copies.add_pack(pack)
         self._outbox.send(host, Open(number, partner.member.address, is_side))

@@ -20,6 +20,7 @@ class Holdings:
         self.calls: list[Call] = []
         self.outputs: dict[int, Part] = {}  #: By version.
         self.load = 0.0  #: Of those, as a part of what a leg may hold.
+        self.is_deferred = False  #: Legs leave it out, since it would store a large state.
         self._read: dict[int, int] = {}  # The inputs' checksums.
         self._turns: list[tuple[list[int], Finished]] = []
 

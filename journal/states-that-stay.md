@@ -1,0 +1,27 @@
+# Large states and histories stay on their nodes
+
+**The problem.** With fields of 1 MB, 100 machines sent 0.9 times the bytes of the histories that they made. Only the logs, a twelfth, had to move.
+
+**How it was found.** A hook in the master counted each stored output by its function, by the way that it came, and by whether its readers were in the same unit.
+The job was `bench.fleet terabytes` on 4 nodes of 8 slots, with tours allowed on so few cores: 107 members of 12 steps, with a sixth of the histories summed.
+The four cores were shared with other work, which showed the first cause.
+
+| Cause | Mend |
+| --- | --- |
+| A reader that took over a twentieth of a step left the chain, and so did one that had never run. On a busy core a 5 ms reader takes that long. Its history was then stored and sent, which made the core busier still. | While the chain has time to spare, such a reader joins it, as a turn of its own. It may take 1 s for each MB, as in [fusing](fusing.md). |
+| A leg took every chain's finished turns, so each chain's news stored all the states on the node. A log that a replay waited for brought a leg every 3 s. | A chain that carries 256 kB or more is *deferred*: it stays out of legs until it ends, or for 45 s or half of the time left. An early log no longer hurries its chain. |
+| Chains that were dealt before their lines were trusted stored every history, to their very end. The first deal can be most of the job. | A chain with large outputs is dealt once all lines of its first three links are trusted. |
+
+| Each added to the last | Field | Sent, for each byte of history made |
+| --- | --- | --- |
+| Before | 2.5 MB | 1.7 when it was stopped, at two thirds; 2.4 with 13 MB |
+| Long readers join | 13 MB | 1.19 |
+| Deferral | 13 MB | 0.84; 1.03 with 2.6 MB |
+| Dealt once trusted | 2.6 MB | 0.62 |
+
+These are single runs of 40 s of work. So short a job is mostly its start and its end, when members take turns. The least is 0.17.
+
+**The cost.** A death loses more of a deferred chain: up to half of the time left, where it was a sixth. The 45 s that the manual promises still hold.
+Where no chain waits for a core, all that is lost delays the end, so a chain is then deferred only for 2 s for each MB.
+
+**A wrong guess.** I first took the stored histories for a fault of the deferral. Counting them by member showed that they all came from the first deal.
