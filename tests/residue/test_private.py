@@ -128,6 +128,30 @@ def test_a_plain_ensemble_is_seen_to_run_once_on_workers(name, cluster, tmp_path
     assert outcome.stderr.count("ran.") == 6 and "not checked" not in outcome.stderr
 
 
+TWO_WRITES = """
+@task
+def save(first: WriteFile, second: WriteFile):
+    with open(first, "wb", 0) as one, open(second, "wb", 0) as other:
+        other.write(b"2")
+        if mesh.is_cold():  # In a warm library both writes fall in one tick of the files' clock.
+            time.sleep(0.05)
+        one.write(b"1")
+    AFTERWARDS
+    return mesh.grid()
+print([sync(save(f"a{m}", f"b{m}")) for m in range(3)], os.path.getmtime("a1") < 10)
+"""
+
+
+@pytest.mark.parametrize(
+    ("line", "stops"), [("pass", False), ("os.utime(first, (1, 1 + mesh.is_cold()))", True)]
+)
+@pytest.mark.usefixtures("one_go")
+def test_a_trial_compares_the_times_that_a_call_sets_and_no_others(line, stops, cluster, tmp_path):
+    script = with_imports(START + TWO_WRITES.replace("AFTERWARDS", line))
+    files = {SCRIPT: script, "site-packages/mesh.py": LIBRARY}
+    check_verdict(cluster.runner, tmp_path, files, stops=stops)
+
+
 LOG = "with open(f'{notes}/log', 'a') as file: file.write('.')"
 SERVER = """import socket
 server = socket.create_server({1}, family=socket.{0})

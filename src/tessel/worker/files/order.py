@@ -48,15 +48,15 @@ class Order:
     def stamp(self, outputs: list[Output]) -> bytes:
         """Return a note for the ledger, if another attempt could come to other stamps."""
         times = self._times(outputs)
-        if self._call.ticket in self._inputs.orders:
+        if self._follows_note(times):
             times = [dict.fromkeys(own, NOW) for own in times]
+            for own, earlier in zip(times, self._earlier[1], strict=False):
+                own.update(zip(sorted(own), earlier, strict=False))
             holes = self._earlier[2]
         else:
             holes = list(map(self._holes, outputs))
         for output, its in zip(outputs, holes, strict=False):
             output.stamper.set_holes(its)
-        for own, earlier in zip(times, self._earlier[1], strict=False):
-            own.update(zip(sorted(own), earlier, strict=False))
         for (_, version, source, stamper, files, _), own in zip(outputs, times, strict=True):
             has_older = source and len(stamper.by_name) > len(files)
             stamper.date(version - self._call.ticket + self._back(source) if has_older else 0, own)
@@ -81,6 +81,18 @@ class Order:
             if ticket not in inputs.orders:  # One that is made again keeps its time.
                 inputs.written[output.version] = when
         return times
+
+    def _follows_note(self, times: list[dict[str, When]]) -> bool:
+        """Two writes share a tick of the clock by chance, which a trial must not take for state.
+
+        But the times that the call has set on purpose are among what a trial compares.
+        """
+        if self._call.ticket not in self._inputs.orders:
+            return False
+        if not self._inputs.is_trial:
+            return True
+        own = [[each[name][0] for name in sorted(each)] for each in times]
+        return own == [[when[0] for when in row] for row in self._earlier[1]]
 
     def _holes(self, output: Output) -> dict[str, Holes]:
         paths = ((name, self._view.root + output.path + name) for name in output.files)
