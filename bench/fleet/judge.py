@@ -83,7 +83,7 @@ def judge_study(run, ideal, slots, watch):
 
 
 def judge_machines(machines, starts, ends):
-    """Say when half of the machines, 90% and the last had begun a step, and had ended their last."""
+    """Say when half of the machines, 90% and all had begun a step, and had ended their last."""
     own = [machines == machine for machine in np.unique(machines)]
     phases = {
         "first_step_s": [starts[steps].min() for steps in own],
