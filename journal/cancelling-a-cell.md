@@ -1,15 +1,32 @@
 # Cancelling an interrupted cell's calls
 
-**The problem.** An interrupt leaves a cell's calls running, so the next cell's wait behind them.
+**The problem.** An interrupt left a cell's calls running, so the next cell's waited behind them.
 
-**Tried:** the master fails each unfinished call as if it had crashed, and the notebook recovers as from any failure. It is about 80 lines, and is kept as
-[a patch](attempts/interrupts.patch). The slots are free at once, and a cancelled call's future names the interrupt. **It is not in, since it loses data in two ways.**
+The master's part is small: it fails each unfinished call as it becomes ready (`core/cancelling.py`). The difficulty is that the cell has run on past those calls, trusting that they would finish.
+A first attempt did only the master's part, and was withdrawn, since it lost data. Five ways to do so are known now.
 
-1. **An object whose first unfinished writer got it straight from the script is lost.** Recovery walks back through versions, and there is none before that call.
-   With crashes this is rare. With an interrupt it is the usual case: every member that has not finished a step. The script must keep what it sent until that call is done.
-   For a plain array its own memory still has it.
-2. **The cell's later lines have already changed files.** After `convert("raw.dat", "out.nc"); os.remove("raw.dat")`, a cancelled `convert` leaves neither file. Today the call runs on, so nothing is lost.
-   A script's run goes back to the failed call's mark in the undo log, but a notebook sets no marks. `test_a_shutdown_does_not_commit_lines_that_ran_ahead` caught this, since Jupyter interrupts before it shuts down.
+| What was lost | What keeps it |
+| --- | --- |
+| After `convert("raw", "out"); os.remove("raw")`, both files | Cells set marks in the undo log, and go back to the first cancelled call. |
+| An object whose first unfinished writer got it straight from the script | A trap changes only an object's type, so its memory still has the old contents. The futures in it get their versions back. |
+| A file's version from before that call, which a later call had replaced | In a notebook, each is kept until all earlier calls are done. To make it again could take as long as the cell had run. |
+| Done calls' updates of an `Accumulate`, in one batch with a cancelled call's | Tessel's own tasks are not cancelled. A failed replay keeps its inputs, and is submitted again with the logs that were made. |
+| The old state in `states[m] = step(states[m])`, or `states = [step(s) for s in states]` | Each call notes what its statement, and those of its callers, are about to replace (`script/salvage/stores.py`). |
 
-Cancelling only where no line has changed a file would be safe from the second, but would leave out every loop that writes a namelist.
-So the next attempt should set marks in cells, and go back at an interrupt or a failure. That would also mend the listed wrong answer that a failed cell's later changes stand.
+Where one of those cannot be had, which is known before anything is cancelled, the calls run on as before. That is for overlapping writes, and for keys that only a call can compute.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Park the calls, and run them if their results are wanted | It loses nothing. But tasks retire in program order, so no later cell's would, and a shutdown would wait for them all. |
+| Cancel only if no line has changed a file since | It leaves out every loop that writes a namelist. |
+| Keep all that done calls have made, and undo only the cell's own lines | After `consume("x"); produce("x")`, a cancelled `consume` and a done `produce` leave no trace of the old `x`. |
+| Keep every version of every written object until all earlier calls are done | Exact, but chains would store each step, and lose their fusing. |
+| **Go back to the first cancelled call, and save the later files** | The same serves a failed cell, whose later updates used to stand. Objects go back where that costs nothing. |
+
+A report for each cancelled call would have the script raise thousands of errors, and the logbook list them. So only the first has one, and the others fail as if they had read from it.
+
+## What remains
+
+Python's own variables do not go back: `del data` after a cancelled call has dropped it. An object whose version at the call was freed keeps later calls' writes, with a notice.

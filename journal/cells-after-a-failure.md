@@ -6,3 +6,5 @@ Making each call in a notebook wait passed both `notebook_keeps_updates_after_fa
 Taking back only later calls' objects and files was not built. The cell's own later lines have run too, so a list of finished
 members would name files that are gone. It also has to store every version until all earlier calls have ended. Both entries
 stay.
+
+It has been built since, with a notice of what stands: see [cancelling a cell](cancelling-a-cell.md).

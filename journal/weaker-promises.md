@@ -28,7 +28,7 @@ The fourth, a task that rewrites a large undeclared file and keeps its size and 
 | Inline system calls are not seen | `librarys_own_system_call` |
 | Standard error passes a redirection | `redirected_errors_miss_tasks`, which is new |
 | A script stops once, or needs a barrier | `dated_database_stops_job`, `variable_set_unforeseen` |
-| A notebook keeps later updates | `notebook_keeps_updates_after_failure` |
+| A notebook keeps later updates | Mended since; see [cancelling a cell](cancelling-a-cell.md) |
 | An open file keeps later contents | `open_library_file_keeps_later_rows` |
 | Other programs see a dangling link | `backup_during_run_holds_links` |
 | A resume does not undo early lines, or caches | `lines_before_import_are_repeated`, which is new; `result_in_named_cache_is_updated_twice` |

@@ -7,7 +7,7 @@ docs/notebooks.md says that it gets its earlier value back. The cell `flux = 0` 
 Values are also lost in loops of `p = f(q); q = f(p)`, by a task that returns its `ReadWrite` argument, and by `k =
 f(3) if k else f(1)`.
 
-**Cause,** from reading. `_unassign` in `script/salvage.py` fetches the last sound version, which nothing keeps unless
+**Cause,** from reading. `_unassign` in `script/salvage/stores.py` fetches the last sound version, which nothing keeps unless
 the failed call took it. The failing assignment was not traced; IPython probably inspects the first name of a one-line
 cell.
 

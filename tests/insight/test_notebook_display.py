@@ -39,6 +39,7 @@ def save(slope):
 @task
 def report(count):
     clear_output(wait=True)
+    display({"application/json": {"keys": {count: 1}.keys()}}, raw=True)
     display(pd.DataFrame({"count": [count]}))
     display(HTML("old"), display_id="status").update(HTML("new"))
 """
@@ -46,7 +47,7 @@ def report(count):
 NOTEBOOKS = {
     "usual": (
         ["for i in range(3): show(i)", "for i in range(2): save(i)", "report(1); print('end')"],
-        [3, 0, 4],
+        [3, 0, 5],
     ),
     "between the cell's own": (
         ["show(1); plt.plot([5, 4]); plt.show(); show(2); display(HTML('own')); show(3);"],

@@ -178,8 +178,7 @@ def test_an_interrupt_leaves_the_kernel_usable(notebook, tmp_path, wait):
     assert notebook.run("1 + 1").result == "2"
     assert notebook.run("print('alive')").stdout == "alive\n"
     assert notebook.run("tessel.sync(square(6))").result == "36"
-    release.touch()
-    assert notebook.run("tessel.sync(slow)").result == "7"
+    assert notebook.finish(notebook.start("slow")).error == "NameError"
 
 
 def test_interrupts_among_calls_lose_and_repeat_none(notebook, tmp_path):
@@ -205,9 +204,15 @@ def test_interrupts_among_calls_lose_and_repeat_none(notebook, tmp_path):
         cell = notebook.finish(request)
         assert cell.error == "KeyboardInterrupt", cell
     notebook.run("""
-        seen, results = tessel.sync((seen, results))
-        assert list(results) == list(results.values())
-        assert seen == sorted(set(seen)) and set(results) <= set(seen)
+        done, cancelled = set(), set()
+        for number, result in results.items():
+            try:
+                assert tessel.sync(result) == number
+                done.add(number)
+            except tessel.TaskCrashed as error:
+                assert "an interrupt cancelled it" in str(error)
+                cancelled.add(number)
+        assert seen == sorted(set(seen)) and done <= set(seen) and cancelled.isdisjoint(seen)
     """)
 
 

@@ -10,7 +10,7 @@ import contextlib
 import functools
 import pickle
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import SimpleNamespace
 from typing import Any
 
@@ -116,11 +116,23 @@ def _show_error(information: Any) -> None:
 
 
 def _tell(method: str, *arguments: Any, **options: Any) -> None:
-    request = pickle.dumps((method, arguments, options))
+    request = pickle.dumps((method, tuple(map(_portable, arguments)), _portable(options)))
     if _collected:
         _collected[-1].append(request)
     else:
         hooks.tell("display", request)
+
+
+def _portable(value: Any) -> Any:
+    """A kernel sends any iterable as a list, and some cannot be pickled, as `dict.keys()`."""
+    if isinstance(value, dict):
+        return {key: _portable(each) for key, each in value.items()}
+    try:
+        pickle.dumps(value)
+    except (TypeError, AttributeError, pickle.PicklingError):
+        if isinstance(value, Iterable) and not isinstance(value, str):
+            return list(map(_portable, value))
+    return value
 
 
 def _read(_: object = None) -> dict[str, Any]:

@@ -102,7 +102,7 @@ class Ahead:
         self._held.has_changed = bool(self._held.open)
         if self._released >= self._link.next_ticket:
             self._run.mark(0)  # Until the next call, there is nothing to go back to.
-        elif origin.has_script:
+        elif self._has_marks:
             self._note_tidying(self._cleanups.calls_served(sys._getframe()), path)
             for ending in filter(None, (self._latest, self._ended)):
                 if any(each.path == path for each in ending.unwritten):
@@ -127,6 +127,8 @@ class Ahead:
             around, self._cleanups.latest = _NO_CLEANUPS, ticket
         else:
             around = self._cleanups.before_call(ticket, sys._getframe(1))
+        if self._ended and origin.has_shell and sys.exception() is None:
+            self._ended = None  # The cell has caught an interrupt.
         if sys.exception() is None and not self._ended:
             self._went_on = ticket
         if held.earlier and origin.has_script:
@@ -145,7 +147,7 @@ class Ahead:
         self._cell_has_calls = True
         if self._tidying:
             self._note_tidying([], "")
-        if origin.has_script:  # A notebook or a test runner goes on after a failure.
+        if self._has_marks:
             self._run.mark(2 * ticket)
 
     def saw_raise(self, ticket: int) -> None:
@@ -203,16 +205,18 @@ class Ahead:
 
     def go_back(self, ticket: int) -> set[str] | None:
         """This task's failure ends the run. Return what keeps a later change: None for all."""
-        if not origin.has_script:
+        if not self._has_marks:
             return None
         if ticket < self._released:
             if self._has_run_ahead:
                 self._link.on_notice("the script's changes after the call that failed stay")
             return None
-        ending = self._raised.get(ticket) or self._ended or self._begin_ending()
+        interrupted = self._ended if origin.has_shell else None
+        ending = interrupted or self._raised.get(ticket) or self._ended or self._begin_ending()
         self._held.look(self._link.next_ticket, [])
         texts = {h: h.file for h in self._held.open.values() if type(h.file) is io.TextIOWrapper}
         spared = {handle.path for handle in self._held.open.values() if handle not in texts}
+        spared |= self._shells_own
         unwritten, unsure = dict[str, Unwritten](), set[str]()
         for each in self._tidyings.copy():
             if max((calls.start for calls in each.calls if ticket in calls), default=1) == 0:
@@ -227,6 +231,7 @@ class Ahead:
         with _flushed([file for h, file in texts.items() if h.path not in hooks.ordered_paths]):
             stays = self._staying(ticket, ending, kept := set[str]())
             mixed = self._run.undo_to(2 * ticket, stays, spared | hooks.ordered_paths, unwritten)
+        mixed = {path for path in mixed if not is_within(path, self._shells_own)}
         if mixed := {*mixed, *filter(os.path.exists, unsure)} - hooks.ordered_paths:
             self._link.on_notice(
                 f"{named(mixed)} may hold what the script wrote after the call that failed"
@@ -247,9 +252,29 @@ class Ahead:
         self._has_overtaken, self._shells_own = self._has_lines_ahead(), {profile}
         self._cell_has_calls, self._open_at_call = False, {}
 
+    def may_go_back(self, ticket: int) -> bool:
+        return ticket >= self._released and not self._run.has_given_up
+
+    def forget_failures(self) -> None:
+        """A cell has ended, and no later one goes back to any of its calls."""
+        self._raised.clear()
+        self._failed.clear()
+        self._ended = self._latest = None
+        self._note_tidying([], "")
+        with hooks.unwatched:
+            self.release(self._link.settled, [])
+
+    def is_shells(self, path: str) -> bool:
+        return is_within(path, self._shells_own)
+
     def saw_cell_end(self) -> None:
         """Its own calls' files are about to be published, all together."""
         self._cell_has_calls = False
+
+    @property
+    def _has_marks(self) -> bool:
+        """At a plain prompt or under a test runner, no line runs ahead of a call."""
+        return origin.has_script or origin.has_shell
 
     def _has_lines_ahead(self) -> bool:
         """Whether a cell has changed files after a call of its own, whose files may be missing."""
@@ -303,7 +328,7 @@ class Ahead:
 
     def _begin_ending(self) -> _Ending:
         ticket, held = self._link.next_ticket, self._held
-        if origin.has_script:
+        if self._has_marks:
             self._run.mark(2 * ticket - 1)
         if held.open or held.opened:
             held.look(ticket, [])

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path, PosixPath
 from typing import Any, NamedTuple
 
+from tessel import undo
 from tessel.client.link import JobStopped, Link
 from tessel.intercept import observer
 from tessel.paths import change_times, databases, deeds, grounds, hooks, spent
@@ -45,7 +46,9 @@ from tessel.protocol.script import Report
 from tessel.protocol.work import SCRATCH_MARK
 from tessel.system.conditions import acquire_if_free
 from tessel.trees import tree
+from tessel.undo.choices import named
 from tessel.usercode.sites import Sites
+from tessel.values import origin
 from tessel.values._guard import Guard
 from tessel.values.errors import blame
 from tessel.values.uses import path_of
@@ -146,6 +149,7 @@ class Files:
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
         self._ahead = ahead = Ahead(link, disk, self._is_behind, self._await_files)
         self.before_call, self.saw_last_line = ahead.before_call, ahead.saw_last_line
+        self.may_go_back, self.forget_failures = ahead.may_go_back, ahead.forget_failures
         self.saw_cell_begin, self.saw_cell_end = ahead.saw_cell_begin, ahead.saw_cell_end
         parts = table, names, snapshots, scratch, disk, publisher, describer, looks, ahead
         self.for_scouts = ForScouts(
@@ -399,7 +403,7 @@ class Files:
             if before is None and not has_failed:
                 self._join([""])
 
-    def publish_done(self) -> None:
+    def publish_done(self, then: Callable[[], None] = lambda: None) -> None:
         """Make done tasks' files durable. Raise once for one that cannot be, after the others."""
         with self._lock, unwatched:
             safe, entries = self._history.safe_until(), self._table.entries
@@ -417,11 +421,33 @@ class Files:
                         errors += [] if entry.version in known else [error]
                         self._stuck.add(entry.version)
                 errors += [] if self._stuck else [whole]
+            then()
             self._disk.flush()
             if not self._is_behind():
                 self._ahead.saw_all_published()
         if errors:
             raise errors[0]
+
+    def go_back(self, ticket: int, folder: str) -> int:
+        """A cell ends at this call. Move what was written after it to a folder, and count that.
+
+        All must have been published. Raise OSError, with nothing changed, if the folder is full.
+        """
+        with undo.paused():
+            count = self.past_failure.save(ticket, folder) if folder else 0
+        self._publisher.publish(self._undo_since(ticket, missing := list[str]()))
+        self.parts.names.forget()
+        if missing:
+            self._link.on_notice(f"{named(set(missing))} could not go back to that call")
+        return count
+
+    def _undo_since(self, failure: int, missing: list[str]) -> list[str]:
+        """Return the paths that are pending again, and add those that should be to `missing`."""
+        if (kept := self._ahead.go_back(failure)) is None:
+            return []
+        overtaken, lacking = self._history.enter_overtaken(failure, self._scratch.root, kept)
+        missing += lacking
+        return overtaken
 
     def flush(self, *, has_raised: bool) -> None:
         """End the publishing: catch up with a failure, if any, and make the files durable.
@@ -451,10 +477,8 @@ class Files:
                 else:
                     paths += late
             self._disk.put_all_back()
-            if failure and has_raised and (kept := self._ahead.go_back(failure)) is not None:
-                overtaken, missing = self._history.enter_overtaken(failure, root, kept)
-                self._publisher.publish(overtaken)
-                paths += missing
+            if failure and has_raised and origin.has_script:
+                self._publisher.publish(self._undo_since(failure, paths))
             if paths:
                 more = f" and {len(paths) - 3} more" * (len(paths) > 3)
                 print(

@@ -1,10 +1,11 @@
-"""The files of a run that goes on past a failure. See `script.keep_going`."""
+"""The files of a run that goes on past a failure, as under `script.keep_going`."""
 
 import os
 import shutil
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import filterfalse
 from stat import S_ISDIR
 from typing import Any
 
@@ -45,6 +46,7 @@ class PastFailure:
         self._link, self._run, self._table, self._history = link, run, table, history
         self._publisher, self._describer, self._fail = publisher, describer, fail
         self.obstacle, self.leave_line_by_line = ahead.obstacle, ahead.go_past
+        self._is_shells = ahead.is_shells
         self._lock, self._spoilt = lock, dict[str, Report]()
 
     def begin(self, ticket: int) -> None:
@@ -67,7 +69,7 @@ class PastFailure:
     def save(self, ticket: int, folder: str) -> int:
         """Copy all that was written after a failed call to a folder. Return how many files."""
         flush_open_files()
-        for top in self._run.changed_since(2 * ticket):
+        for top in filterfalse(self._is_shells, self._run.changed_since(2 * ticket)):
             for path, status in walk(top):
                 if not (S_ISDIR(status.st_mode) or undo.is_placeholder(path) or _is_scratch(path)):
                     with suppress(FileNotFoundError, shutil.SpecialFileError):

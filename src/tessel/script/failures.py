@@ -200,6 +200,9 @@ class Failures:
         report = self._reports.get(version - 1)
         return report if report and report.failed else None
 
+    def report_of(self, ticket: int) -> Report | None:
+        return self._reports.get(ticket)
+
     def is_misuse(self, ticket: int) -> bool:
         report = self._reports.get(ticket)
         failure = read_report(report.data).failure if report and report.data else None

@@ -1,6 +1,6 @@
 #: Lost data
-#: If a cell has changed or read back files after a call of its own, or had a database or binary file open, a restart before
-#: the tasks end counts as a kill. The next kernel then undoes the finished cells' files too, and says how to have them back.
+#: If an interrupted cell's calls run on, and it has changed or read back files after one, or had a binary file open, a restart
+#: before they end counts as a kill. The next kernel then undoes the finished cells' files too, and says how to have them back.
 #: Shows: FAULT: the finished cell's file is gone
 . "$(dirname "$0")/notebook.bash"
 notebook <<'P'

@@ -201,6 +201,15 @@ class Objects:
             self._close_if_idle(block)
         _check_peeks(from_cell, regions)
 
+    def revert(self, cell: Cell) -> None:
+        """Take a cell out of the table, and leave its objects with what they had before it."""
+        blocks = {region.block for region in cell.regions}
+        for held in filter(None, cell.members[:]):
+            self._let_go(held)
+        self._retire(cell)
+        for block in blocks:
+            self._close_if_idle(block)
+
     def touch(self, instance: object) -> None:
         """Give the script an array that no pending write overlaps. It may change it now."""
         if (held := self.held.get(id(instance))) is not None and (block := held.block) is not None:

@@ -1,9 +1,13 @@
 """Cells and interrupts, in IPython and Jupyter.
 
 A cell ends when its tasks have, and shows a failure that no sync saw as its own. An interrupt stops
-the cell and leaves its tasks running. The job goes on afterwards, so an interrupt must not land in
-the middle of Tessel's bookkeeping. There it is put off: until the next call of a task begins, or
-until a repeat of the signal finds the cell somewhere safe.
+the cell and cancels its unfinished calls. Either way the cell goes back to that call; see
+`script.cuts`. If it cannot, or raises `KeyboardInterrupt` itself, it is *abandoned*: its tasks run
+on, and later cells do not wait for them.
+
+The job goes on afterwards, so an interrupt must not land in the middle of Tessel's bookkeeping.
+There it is put off: until the next call of a task begins, or until a repeat of the signal finds the
+cell somewhere safe.
 """
 
 import os
@@ -11,7 +15,7 @@ import signal
 import threading
 from collections.abc import Callable
 from types import FrameType
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from tessel.ambient import figures
 from tessel.client.link import JobStopped, Link
@@ -33,6 +37,7 @@ class Cells:
         self._shell, self._session = shell, session
         self._put_off: tuple[float, Callable[..., Any]] | None = None  # When, and `Session.call`.
         self._expects_repeat = self._has_stopped = False
+        self._was_signalled = self._is_deaf = False
         self._between, self._next_cell = threading.Lock(), threading.Event()
         self._late_errors: list[BaseException] = []
         shell.events.register("pre_execute", self._begin)
@@ -52,7 +57,7 @@ class Cells:
     def _begin(self) -> None:
         """A kernel puts Python's own handler back before each cell."""
         self._forget_interrupt()
-        self._expects_repeat = False
+        self._expects_repeat = self._was_signalled = False
         if _is_main_thread() and signal.getsignal(signal.SIGINT) is signal.default_int_handler:
             signal.signal(signal.SIGINT, self._on_interrupt)
 
@@ -60,9 +65,7 @@ class Cells:
         if self._has_stopped or result is None:
             return
         try:
-            if isinstance(result.error_in_exec, KeyboardInterrupt):
-                self._session.abandon_cell()
-            errors = self._session.end_cell(result.error_in_exec)
+            errors = self._finish(result.error_in_exec)
             figures.show_left()
         except BaseException as raised:
             errors = [raised]
@@ -80,6 +83,24 @@ class Cells:
             self._next_cell = until = threading.Event()
             threading.Thread(target=self._publish, args=[until], name="tessel", daemon=True).start()
 
+    def _finish(self, shown: BaseException | None) -> list[BaseException]:
+        """Wait for a cell's tasks, or cancel them. Return the errors that are yet to be shown."""
+        session, errors = self._session, list[BaseException]()
+        if not isinstance(shown, KeyboardInterrupt):
+            try:
+                session.await_cell()
+            except KeyboardInterrupt as interrupt:
+                errors.append(interrupt)
+        try:
+            if errors or isinstance(shown, KeyboardInterrupt):
+                self._is_deaf = True  # From here on, one would leave later lines' changes in place.
+                if not (self._was_signalled and session.cancel_cell()):
+                    session.abandon_cell()
+            self._is_deaf = not session.is_cell_behind
+            return errors + session.end_cell(shown)
+        finally:
+            self._is_deaf = False
+
     def _publish(self, until: threading.Event) -> None:
         """Leave the files of tasks that end between cells to the user, who may change them."""
         while self._session.is_unpublished and not until.wait(_PUBLISH_SECONDS):
@@ -92,14 +113,13 @@ class Cells:
 
     def _on_interrupt(self, number: int, frame: FrameType | None) -> None:
         is_repeat, self._expects_repeat = self._expects_repeat, False
-        if is_repeat and self._put_off is None:
+        if self._is_deaf or (is_repeat and self._put_off is None):
             return  # A call has raised it meanwhile.
         waited = time.monotonic() - self._put_off[0] if self._put_off else 0.0
         with hooks.unwatched:
             is_safe = _may_interrupt(frame, is_overdue=waited > _PATIENCE_SECONDS)
         if is_safe:
-            self._forget_interrupt()
-            raise KeyboardInterrupt
+            self._interrupt()
         if self._put_off is None:
             self._put_off = time.monotonic(), self._session.call
             self._session.call = self._call_when_interrupted  # type: ignore[method-assign]
@@ -110,7 +130,12 @@ class Cells:
     def _call_when_interrupted(self, *arguments: Any, **keywords: Any) -> Any:
         if not _is_main_thread():
             return type(self._session).call(self._session, *arguments, **keywords)
+        self._interrupt()
+
+    def _interrupt(self) -> NoReturn:
         self._forget_interrupt()
+        self._was_signalled = True
+        self._session.saw_interrupt()
         raise KeyboardInterrupt
 
     def _forget_interrupt(self) -> None:
