@@ -149,10 +149,11 @@ print(tessel.sync(sizes))
         cluster.runner.start(work) as first,
     ):
 
-        def are_stored():
-            return sum(job["stored_bytes"] for job in cluster.status()["jobs"]) >= 20 * 10**6
+        def are_done():  # A version that is only stored may still rightly make way.
+            jobs = cluster.status()["jobs"]
+            return any(job["done"] == 6 and job["stored_bytes"] >= 20 * 10**6 for job in jobs)
 
-        first.wait_for(are_stored, "two later versions")
+        first.wait_for(are_done, "the later turns")
         (tmp_path / "go").touch()
         assert first.wait() == 1 and "disks are full" in first.stderr, str(first)
     write_files(work, {"unit.txt": "100000"})
