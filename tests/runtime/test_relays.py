@@ -16,7 +16,7 @@ from tessel.core.step import Outbox
 from tessel.protocol.heads import Member
 from tessel.protocol.nodes import Extent, Want
 from tessel.protocol.work import Part
-from tessel.store import pacing
+from tessel.store import pacing, transfer
 from tessel.store.disk import Disk
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
@@ -231,3 +231,21 @@ def test_in_virtual_time_a_broadcast_takes_under_three_copies():
     lines = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True).splitlines()
     copies = [float(line.split(" copies")[0].split()[-1]) for line in lines]
     assert len(copies) == 3 and max(copies) < 3
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_repair_yields_to_the_jobs_own_traffic_and_still_ends(tree, monkeypatch, is_busy):
+    monkeypatch.setattr(transfer, "_CHUNKS_A_SPAN", 1)
+    data, store, asked, ended = DATA[:CHUNK_BYTES], tree.stores[2], [], []
+    wants = [Want(Extent(2, 64 * n, len(data), checksum(data)), [("", 0)]) for n in range(7)]
+    for want in wants:
+        tree.shelves[0].add(want.extent, Part(len(data), checksum(data), data))
+    ask = tree.ask
+    tree.ask = lambda *given: (asked.append(given[1].extent.offset // 64), ask(*given))
+    store.gather(wants[:is_busy], ended.append)
+    store.gather(wants[1:], ended.append, urgent=False)
+    assert asked == ([0, 1] if is_busy else [1, 2, 3, 4, 5, 6])
+    store.gather(wants[-1:], ended.append)  # A task needs one of them.
+    assert asked[-1] == 6
+    tree.deliver()
+    assert ended == [[], [], []] and all(want.extent in tree.shelves[2] for want in wants[1:])

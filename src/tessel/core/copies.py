@@ -24,6 +24,7 @@ from tessel.protocol.work import LARGE_BYTES
 
 THIRD_COPY_SECONDS = 120.0
 _REPAIRS_A_NODE = 4  # As source or target.
+_YIELDING_BYTES = 16 * LARGE_BYTES  # A third copy of so much waits until no other is under way.
 _RETRY_SECONDS, _REREAD_SECONDS = 0.5, 2.0
 _CHEAP_TO_REVIEW = 64  # Packs. More than these wait for the next tick.
 _EXTENTS_A_MESSAGE = 65536
@@ -392,6 +393,8 @@ class Copies:
         if len(complete) >= 2 and pack.live_bytes > self._most_room:
             return False  # Thousands of packs may wait for room, and each search reads every host.
         limit = _REPAIRS_A_NODE * (2 if len(complete) < 2 else 1)
+        if len(complete) >= 2 and pack.live_bytes >= _YIELDING_BYTES:
+            limit = 1
         sources = sorted(
             pack.copies, key=lambda h: (h.cut_off, len(pack.copies[h]), self._repairs[h])
         )

@@ -7,6 +7,9 @@ the reply. For a large one the reply is an offer, and the carriers move the byte
 A member that is still receiving an extent serves the chunks that it has. The master gives readers
 routes through one another (see `core/relays.py`), so a hot version flows through all of them at
 once. An extent is fetched once, however many want it.
+
+What no task waits for, such as repair, is fetched in the *background*. While the job's own large
+extents are arriving too, that gets about one span at a time: little beside them, but never nothing.
 """
 
 from collections import deque
@@ -32,7 +35,7 @@ _SPANS_AHEAD, _SPANS_AHEAD_IN_ALL = 8, 128
 _CHUNKS_A_SPAN = 16  # Or one, for a reader with routes, since others may wait for each chunk.
 _CHUNKS_A_HASH = 8
 _PULLS_AT_ONCE = 32
-_PATIENCE_SECONDS = 3.0
+_PATIENCE_SECONDS, _YIELD_SECONDS = 3.0, 2.0
 # A relay that stalls has usually lost its own source, and needs several seconds to find that out.
 # If its readers gave up sooner, all those below one dead node would turn to the holders together.
 _RELAY_PATIENCE_SECONDS = 20.0
@@ -64,6 +67,7 @@ class Network(Protocol):
 class _Pull:
     want: Want
     waiters: list[Callable[[Extent, bool], None]]
+    is_urgent: bool
     started: bool = False
     rank: int = 0  # Short extents go first, but one that has waited long enough is not overtaken.
     failed: set[Address] = field(default_factory=set)
@@ -131,6 +135,9 @@ class Transfers:
         self._now = 0.0
         self._pulls: dict[Extent, _Pull] = {}
         self._queued: deque[_Pull] = deque()
+        self._background: deque[_Pull] = deque()  # Queued too,
+        self._background_bytes = 0  # and under way.
+        self._yields_until = 0.0
         self._active = 0
         self._waiting: dict[Extent, list[_Waiting]] = {}
         self._checking: list[set[Extent]] = []  # Freeing an extent takes it out of these.
@@ -198,6 +205,7 @@ class Transfers:
         """Drop every transfer without a word: the job is over."""
         self._pulls.clear()
         self._queued.clear()
+        self._background.clear()
         self._checking.clear()
         self._shelf.inherited.clear()
         self._active = 2 * _PULLS_AT_ONCE  # Nothing more can start.
@@ -211,6 +219,7 @@ class Transfers:
 
     def tick(self, now: float) -> None:
         self._now = now
+        self._start_queued()
         for extent in list(self._waiting):
             for waiting in self._stop_waiting(extent, self._is_overdue):
                 waiting.answer(None)
@@ -261,9 +270,13 @@ class Transfers:
                 known = pull.want.sources
                 more = [source for source in want.sources if source not in known]
                 pull.want = Want(want.extent, known + more, pull.want.routes)
+                if urgent and not pull.is_urgent:
+                    self._background_bytes -= want.extent.size * pull.started
+                    pull.is_urgent = True
+                    self._queued.append(pull)
             elif want.sources:
-                pull = self._pulls[want.extent] = _Pull(want, [arrived])
-                self._queued.append(pull)
+                pull = self._pulls[want.extent] = _Pull(want, [arrived], urgent)
+                (self._queued if urgent else self._background).append(pull)
             else:
                 arrived(want.extent, False)
             # Repair can fill the queue for minutes, so what a task waits for has room of its own.
@@ -272,13 +285,21 @@ class Transfers:
         self._start_queued()
 
     def _start_queued(self) -> None:
-        while self._queued and self._active < _PULLS_AT_ONCE:
-            pull = self._queued.popleft()
+        while self._active < _PULLS_AT_ONCE:
+            is_full = self._is_yielding and self._background_bytes >= _CHUNKS_A_SPAN * CHUNK_BYTES
+            if not self._queued and (is_full or not self._background):
+                return
+            pull = (self._queued or self._background).popleft()
             if not pull.started and self._is_under_way(pull):
                 self._start(pull)
 
+    @property
+    def _is_yielding(self) -> bool:
+        return self._now < self._yields_until
+
     def _start(self, pull: _Pull) -> None:
         self._active += 1
+        self._background_bytes += 0 if pull.is_urgent else pull.want.extent.size
         pull.started, pull.rank = True, self._received_bytes + pull.want.extent.size
         if pull.want.extent.size >= LARGE_BYTES:
             self._shelf.disk.begin_fetch(pull.want.extent)
@@ -292,7 +313,10 @@ class Transfers:
             self._is_under_way(pull)
             and pull.requested < (pull.want.extent.size or 1)
             and pull.unanswered < min(_SPANS_AHEAD, _SPANS_AHEAD_IN_ALL // self._active)
+            and (pull.is_urgent or not (pull.unanswered and self._is_yielding))
         ):
+            if pull.is_urgent and pull.want.extent.size >= LARGE_BYTES:
+                self._yields_until = self._now + _YIELD_SECONDS
             pull.unanswered += 1
             self._request(pull, pull.next_span())
 
@@ -409,6 +433,7 @@ class Transfers:
         extent = pull.want.extent
         del self._pulls[extent]
         self._active -= pull.started
+        self._background_bytes -= extent.size if pull.started and not pull.is_urgent else 0
         self.partial_bytes -= pull.file_bytes
         if found:
             self._shelf.enter(extent)
