@@ -11,62 +11,84 @@ from tessel.core.ahead.lengths import Lengths
 CORES = 32
 
 
-def trained(seconds_for, rng):
-    lengths = Lengths()
-    for _ in range(32):
-        numbers = [rng.random(), rng.lognormvariate(0, 0.8), 7.0]
-        lengths.learn("model", numbers, seconds_for(numbers))
-    return lengths
+def schedule(lengths, members, first=0):
+    """Run members, each a chain of calls as (numbers, seconds). Return the order and the share.
+
+    The spine stays as far ahead as the master wants, and the script passes all that has ended.
+    """
+    held, running, order, ended = [], [], [], set()
+    now, known, passed = 0.0, 0, 0
+
+    def enter(member, call):
+        start = lengths.start_for("model", members[member][call][0], (first + member, call))
+        heapq.heappush(held, (start, member, call))
+
+    while passed < len(members):
+        while known < len(members) and len(held) < (0.5 + lengths.waves) * CORES:
+            lengths.begin_member((first + known, 0), CORES)
+            enter(known, 0)
+            known += 1
+        if held and len(running) < CORES:
+            order.append(call := heapq.heappop(held)[1:])
+            heapq.heappush(running, (now + members[call[0]][call[1]][1], *call))
+            continue
+        now, member, call = heapq.heappop(running)
+        lengths.learn(
+            "model", members[member][call][0], (first + member, call), members[member][call][1]
+        )
+        if call + 1 < len(members[member]):
+            enter(member, call + 1)
+        else:
+            ended.add(member)
+        while passed in ended:
+            passed += 1
+        lengths.pass_to((first + passed, 0))
+    return order, sum(seconds for each in members for _, seconds in each) / CORES / now
 
 
-def order_of(lengths, members):
-    starts = [lengths.start_for("model", each, (at,), CORES) for at, each in enumerate(members)]
-    return sorted(range(len(members)), key=starts.__getitem__)
+def members_of(power=1.0, calls=1):
+    rng = random.Random(0)
+    sizes = [min(rng.lognormvariate(0, 0.8), 5) for _ in range(400)]
+    return [[([rng.random(), size, 7.0], min(size**power, 5))] * calls for size in sizes]
 
 
-def span_of(durations):
-    ends = [0.0] * CORES
-    for seconds in durations:
-        heapq.heapreplace(ends, ends[0] + seconds)
-    return max(ends)
-
-
-def members_of(rng):
-    return [[rng.random(), min(rng.lognormvariate(0, 0.8), 5), 7.0] for _ in range(400)]
-
-
+@pytest.mark.parametrize("calls", [1, 5])
 @pytest.mark.parametrize("power", [1, 0.7, -1])
-def test_members_whose_length_follows_an_argument_end_together(power):
-    rng = random.Random(0)
-
-    def seconds_for(numbers):
-        return min(numbers[1] ** power, 5)
-
-    lengths, members = trained(seconds_for, rng), members_of(rng)
-    durations = [seconds_for(members[at]) for at in order_of(lengths, members)]
-    assert sum(durations) / CORES / span_of(durations) > 0.95
-    assert 1 < lengths.waves < 8
+def test_members_whose_length_follows_an_argument_end_together(power, calls):
+    assert schedule(lengths := Lengths(), members_of(power, calls))[1] > 0.95
+    assert 1 < lengths.waves < 9
 
 
-def test_other_members_start_in_program_order():
-    rng = random.Random(0)
-    lengths = trained(lambda numbers: rng.lognormvariate(0, 0.8), rng)
-    assert order_of(lengths, members_of(rng)) == list(range(400))
+def test_other_members_of_one_call_start_in_program_order():
+    members = [[([1.0], seconds)] for ((_, seconds),) in members_of()]
+    order, _ = schedule(lengths := Lengths(), members)
+    assert order == sorted(order)
     assert lengths.waves == 0
 
 
-def test_a_members_later_call_goes_first():
-    rng = random.Random(0)
-    order_of(lengths := trained(lambda numbers: numbers[1], rng), members_of(rng))
-    assert lengths.start_for("model", [0.5, 0.1, 7.0], (390, 1), CORES) == 0
-    lengths.start_again()
-    assert lengths.start_for("model", [0.5, 0.1, 7.0], (390, 1), CORES) > 0
+def test_the_last_members_of_many_calls_share_the_slots():
+    """In program order, four and a half waves take as long as five."""
+    assert schedule(Lengths(), [[([], 1.0)] * 10] * (9 * CORES // 2))[1] > 0.95
+
+
+def test_after_a_wrong_guess_a_members_later_call_goes_first():
+    schedule(lengths := Lengths(), members := [[([], 1.0)] * 4] * (4 * CORES))
+    lengths.start_again(has_wasted=True)
+    order, _ = schedule(lengths, members, first=len(members))
+    assert order.index((0, 3)) < order.index((CORES, 0))
+    lengths = Lengths()
+    schedule(lengths, members)
+    lengths.start_again(has_wasted=False)
+    order, _ = schedule(lengths, members, first=len(members))
+    assert order.index((0, 3)) > order.index((CORES, 0))
 
 
 @pytest.mark.parametrize("number", [0.0, -1.0, math.inf, math.nan, 1e308, 5e-324])
 def test_any_number_gives_a_finite_start(number):
-    lengths = trained(lambda numbers: numbers[1], random.Random(0))
-    for at in range(3):
-        assert math.isfinite(lengths.start_for("model", [number] * 3, (at,), 0))
-        lengths.learn("model", [number] * 3, 0.0)
-        lengths.learn("model", [number] * 1000, 1.0)
+    schedule(lengths := Lengths(), members_of())
+    for at in range(400, 403):
+        lengths.begin_member((at,), 0)
+        assert math.isfinite(lengths.start_for("model", [number] * 3, (at,)))
+        lengths.learn("model", [number] * 3, (at,), 0.0)
+        lengths.learn("model", [number] * 1000, (at,), 1.0)
+        lengths.pass_to((at,))

@@ -73,6 +73,7 @@ show_left: Callable[[], None] = lambda: None  # noqa: E731
 
 
 def numbers() -> list[int]:
+    watch()  # Until then `managers` is empty.
     return sorted(map(int, managers))
 
 

@@ -182,7 +182,9 @@ class Scout:
             place += random.choice([-2, -1, 1, 5])
         elif error == "g":
             self._send(ahead.Give([version for version in known if version < 0][-1:]))
-        self._send(ahead.Places(0, [(place,)], [random.random() < self._habits.doubt_rate]))
+        flags = ahead.DOUBTFUL * (random.random() < self._habits.doubt_rate)
+        flags |= ahead.FIRST * (self._last_call is None and not place % (self._habits.turn or 3))
+        self._send(ahead.Places(0, [(place,)], [flags]))
         self._send(script.Submit([(kind, 0, arguments, inputs, len(call.sizes))], []))
         for position in range(1, 1 + len(call.sizes)):
             at.numbers[at.ticket + position] = at.next_ticket + position

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, NoReturn
 
 import xxhash
 
-from tessel.protocol.ahead import NO_KIND, Give
+from tessel.protocol.ahead import DOUBTFUL, FIRST, NO_KIND, Give
 from tessel.protocol.endings import without_times
 from tessel.script.ahead import frames, words
 from tessel.script.ahead.ending import end_scout, limit_computing, trace
@@ -45,9 +45,13 @@ class _Scout(Role):
             return NO_KIND
         if (blobs := self._forker.gifts()) is not None:
             self._link.say(Give(blobs))
-        is_doubtful = self._known.record.is_doubtful(line_of(place))
-        self._link.place_next(place, is_doubtful=is_doubtful, numbers=frames.numbers_of(frame))
+        flags = DOUBTFUL * self._known.record.is_doubtful(line_of(place))
+        self._link.place_next(place, flags | FIRST * self._is_first(), frames.numbers_of(frame))
         return call[0]
+
+    def _is_first(self) -> bool:
+        """Whether its next call begins a member."""
+        return False
 
     def _is_startable(self, call: Call) -> bool:
         return self._known.lacking.isdisjoint(call[3])
@@ -185,6 +189,9 @@ class Spine(_Scout):
         if self._is_scopes(loop, frame):
             self.end(error)
         return False
+
+    def _is_first(self) -> bool:
+        return not self._calls and self._scope is self._stack.root
 
     def _is_startable(self, call: Call) -> bool:
         if self._leaving or self._dry_turn():
