@@ -8,3 +8,5 @@
 - **Test.** `a-row-is-added-through-a-link-that-is-then-removed` in `tests/files/cases/twins.txt`.
 - **Left.** Overwriting, which leaves the same flags as a plain removal: `write_through_removed_link_is_lost`. So is an earlier task's link that
   is not yet on disk, as another model-run tester showed.
+- **Later.** The view now notes, as a name goes, whether the task had changed that file and the disk has a second link to it. That covers
+  overwriting and replacing, and ends the cost above. Only the pending link is left.

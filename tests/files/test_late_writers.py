@@ -8,6 +8,7 @@ from tessel.worker import late_writes
 from tessel.worker.files import read_once
 from tests.promises.snippets import run
 from tests.support.clusters import running_cluster
+from tests.support.commands import wait_until
 from tests.support.scripts import EMBEDDED, write_files
 
 
@@ -42,6 +43,26 @@ def test_a_writer_whose_input_was_never_closed_is_named(cluster, tmp_path):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.status == 1 and "sort, which it started, was still writing" in outcome.stderr
+
+
+@pytest.mark.parametrize(
+    ("command", "is_unfit"),
+    [("sort > rows", True), ("sort | sed p | uniq > rows", True), ("cat > rows", False)],
+)
+def test_a_filter_that_ends_with_python_writes_its_file(cluster, tmp_path, command, is_unfit):
+    body = f"""
+        import subprocess
+
+        @task
+        def model():
+            subprocess.Popen({command!r}, shell=True, stdin=-1, bufsize=0).stdin.write(b"row\\n")
+
+        model()
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 0, str(outcome)
+    assert ("was waiting for more input" in outcome.stderr) == is_unfit, str(outcome)
+    wait_until(lambda: (tmp_path / "rows").read_text() == "row\n", "the row")
 
 
 def test_a_thread_that_was_not_joined_is_awaited(cluster, tmp_path):

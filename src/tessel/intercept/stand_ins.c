@@ -264,11 +264,22 @@ void clear_old_file(const Place *place) {
         add_flags(place->name, CLEARED, NULL);
 }
 
+/* The task's changes of a disk's file go with the name, though its hard links should have them. */
+static void note_lost_changes(const Place *place) {
+    struct stat old;
+    if ((place->flags & (WRITTEN | FOUND | HIDING)) == (WRITTEN | FOUND) &&
+        !has_event(UNLINKED, place->name) && status_of(place->name, &old) && S_ISREG(old.st_mode) &&
+        old.st_nlink > 1)
+        note_quietly(CHANGED_AND_LOST, place->name);
+}
+
 /* The same, and it is another file, which takes no permissions from the old one. */
 void replace_old_file(const Place *place) {
     clear_old_file(place);
     if (place->flags & OCCUPIED)
         count_event(REPLACED, place->name);
+    if (place->side == PRIVATE)
+        note_lost_changes(place);
     if (place->side != OUTSIDE && (S_ISREG(place->status.st_mode) || place->flags & OCCUPIED))
         note_quietly(UNLINKED, place->name);
 }

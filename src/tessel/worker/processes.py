@@ -10,6 +10,7 @@ _SLEEPS, _POLLS = {
     "x86_64": ({"35", "230"}, {"7": 2, "271": 2, "23": 1, "270": 1}),
     "aarch64": ({"101", "115"}, {"73": 2, "72": 1}),
 }.get(os.uname().machine, (set(), {}))
+_READ = {"x86_64": "0", "aarch64": "63"}.get(os.uname().machine)
 _LISTENING = {"tcp": (3, "0A", 9), "tcp6": (3, "0A", 9), "unix": (3, "00010000", 6)}
 
 TRACER = "tessel-tracer"
@@ -57,6 +58,14 @@ def is_at_rest(pid: int) -> bool:
         threads = os.listdir(folder := f"/proc/{pid}/task")
         is_still = is_still and not any(is_active(f"{folder}/{each}") for each in threads)
     return is_still and children == children_of(pid)
+
+
+def awaited_inputs(pid: int) -> Iterator[tuple[str, str]]:
+    """Yield the name of each program that is waiting in a `read`, and what it reads."""
+    for thread in threads_of(pid):
+        if (call := read(f"{thread}/syscall").split()) and call[0] == _READ:
+            with suppress(OSError):
+                yield read(f"{thread}/comm").strip(), os.readlink(f"{thread}/fd/{int(call[1], 16)}")
 
 
 def is_server(pid: int) -> bool:

@@ -1,6 +1,7 @@
 #: Lost data
-#: A task overwrites an undeclared file that has a second hard link, and then removes the name that it used, or changes it and then replaces that name.
-#: The other name keeps the old content. So it does after an append, if an earlier task's link has yet to reach the disk. Remove the name in the script.
+#: A task makes an undeclared hard link. Before that reaches the disk, a later one changes the file, and then removes or replaces the name that it
+#: used. The other name keeps the old content. Make the link in the script.
+#: Varies: nothing keeps the first call from retiring before the second starts.
 #: Shows: another files: exit status 0
 """Only a path's last state is kept."""
 
@@ -11,11 +12,16 @@ from tessel import task
 
 
 @task
+def link():
+    os.link("work", "archive")
+
+
+@task
 def member():
     Path("work").write_text("new")
     os.remove("work")
 
 
-Path("archive").write_text("old")
-os.link("archive", "work")
+Path("work").write_text("old")
+link()
 member()

@@ -14,6 +14,7 @@ from tessel.values import errors
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.stamps import given_owner
 from tessel.worker.files.table import (
+    CHANGED_AND_LOST,
     CONTENT,
     COPIED,
     DATED,
@@ -119,12 +120,6 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
             how = How(0) if path in drawn and not how & How.LISTED else How.CLAIMED
         if how and not is_inside(path, temporary):
             reads.append(Read(path, how, found, bool(flags & RETAINED)))
-    for path in (each for each in removed - own if entries[each].flags & How.APPENDED):
-        if (status := status_of(path)) and S_ISREG(status.st_mode) and status.st_nlink > 1:
-            errors.unsent(
-                f"the task added to {path}, which has a hard link, and removed that name. Remove it"
-                " in the script"
-            )
     gone = sorted(path for path in removed - own if not is_inside(path, removed))
     changes = [Change(path, Kind.REMOVED) for path in gone]
     modes = view.table.counts_of(MODE_SET)
@@ -155,6 +150,12 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
                     f"the task renamed {path}, which has a hard link, to a declared path. Rename"
                     " it in the script"
                 )
+    if has_written and (spoilt := set(view.table.paths_with(CHANGED_AND_LOST))):
+        for path in sorted(spoilt.difference(change.moved_from for change in changes)):
+            errors.unsent(
+                f"the task changed {path}, which has a hard link, and then removed or replaced that"
+                " name. Do that in the script"
+            )
     met = {
         path: _MET.get(kinds, Shape.UNSTEADY)
         for path, entry in entries.items()
