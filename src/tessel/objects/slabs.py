@@ -1,7 +1,8 @@
 """A large accumulator in parts, each with a chain of replays of its own.
 
 If calls each update one row, the parts are rows, and a log goes only to its own. If they update
-every item by itself, the parts are slabs, and each gets every log. See `journal/slabs.md`.
+every item by itself, the array stays whole, for `core.sweeps`. But in a job that began before 0.5,
+the parts are then slabs, and each gets every log. See `journal/slabs.md`.
 """
 
 import math
@@ -62,8 +63,12 @@ class Parts:
     @property
     def are_alike(self) -> bool:
         """Whether the cell's logs could all be replayed on the same parts, and those would fit."""
-        are_alike = min(self.reaches) >= 0 or set(self.reaches) == {EACH}
+        are_alike = min(self.reaches) >= 0 or (set(self.reaches) == {EACH} and self._link.has_slabs)
         return are_alike and _ROOM_OVER_SPLIT * self._bytes <= self._link.room[1]
+
+    def suit_a_sweep(self, count: int) -> bool:
+        """Whether the cell's first so many logs do."""
+        return count > 1 and set(self.reaches[:count]) == {EACH} and not self._link.has_slabs
 
     @property
     def are_many(self) -> bool:

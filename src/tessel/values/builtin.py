@@ -7,9 +7,18 @@ from tessel.cpython import bytecode
 from tessel.cpython.instances import own_dict
 from tessel.values.members import all_objects
 from tessel.values.recorder import replay
-from tessel.values.slabs import join, replay_rows, replay_slab, split
+from tessel.values.slabs import join, replay_each, replay_rows, replay_slab, split
 
-__all__ = ["identity", "join", "nothing", "replay", "replay_rows", "replay_slab", "split"]
+__all__ = [
+    "identity",
+    "join",
+    "nothing",
+    "replay",
+    "replay_each",
+    "replay_rows",
+    "replay_slab",
+    "split",
+]
 
 # Stored jobs know replays by these numbers, which were once the digests of its bytecode.
 _REPLAY_DIGESTS = {
@@ -47,4 +56,4 @@ def replace_among(objects: list[Any], olds: list[Any], news: list[Any]) -> None:
 
 
 #: Those whose names say that they are Tessel's. Equal calls of them give equal results.
-PURE = identity, replay, split, replay_rows, replay_slab, join, put_in
+PURE = identity, replay, split, replay_each, replay_rows, replay_slab, join, put_in

@@ -43,7 +43,7 @@ METHODS = {"append", "appendleft", "extend", "add", "update", "subtract", "inser
 _IN_PLACE = "add sub mul truediv floordiv mod pow matmul and or xor lshift rshift".split()  # noqa: SIM905
 _LOOKS = """bool len iter reversed contains repr str format int float complex index hash eq ne lt le
     gt ge neg pos abs invert round array array_function reduce_ex copy deepcopy delitem""".split()  # noqa: SIM905
-_HANDLE, _VALUE = range(2)  # An operand is an atom, or a tuple that starts with one of these.
+HANDLE, _VALUE = range(2)  # An operand is an atom, or a tuple that starts with one of these.
 USUAL_ERRORS: Any = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
 _BY_IDENTITY: Any = object.__hash__
 #: In place of a form: the replay must see that the task updates none of its own operands.
@@ -167,7 +167,7 @@ class Recording:
             recording, number = _fields(value)
             if recording is not self:
                 raise _look("updates another with it")
-            return _HANDLE, number
+            return HANDLE, number
         simple = type(value) is np.ndarray and not value.dtype.hasobject
         inside = [value] if simple else mutable_objects([value])
         group = inside if inside and inside[0] is value else [value, *inside]
@@ -365,11 +365,11 @@ def steps_of(log: Log) -> list[Step]:
     """Return those for a slab. It cannot follow settings, and only warning filters matter to it."""
     return [
         ("refresh", [], {}) if step[0] == "settings" and "warnings" not in step[2] else step
-        for step in _all_steps(log)
+        for step in all_steps(log)
     ]
 
 
-def _all_steps(log: Log) -> list[Step]:
+def all_steps(log: Log) -> list[Step]:
     return marshal.loads(log.steps if isinstance(log, Sheaf) else log)  # type: ignore[no-any-return]
 
 
@@ -401,7 +401,7 @@ def _note_borrowed(copies: dict[int, tuple[Any, object]], log: int) -> None:
 class _Replay:
     def __init__(self, target: Any, log: Log) -> None:
         self._handles, self._log = [target], log
-        self._steps = _all_steps(log)
+        self._steps = all_steps(log)
         self._slots: dict[int | None, Any] = {}
         self._operands: set[int] = set()  # The ids of what those hold.
         self._unseen: set[int] = set()  # Slots of borrowed operands that are still to come.
@@ -420,7 +420,7 @@ class _Replay:
                 if name == "settings":
                     self._handles.append(stack.enter_context(arithmetic.applied(keywords)))
                     continue
-                if name == "call" and operands[0][0] == _HANDLE:
+                if name == "call" and operands[0][0] == HANDLE:
                     _require_plain(operand(operands[0]))
                 named = {key: operand(value) for key, value in keywords.items()}
                 given = list(map(operand, operands))
@@ -440,7 +440,7 @@ class _Replay:
     def _operand(self, operand: Any) -> Any:
         if type(operand) is not tuple:
             return operand
-        if operand[0] == _HANDLE:
+        if operand[0] == HANDLE:
             return self._handles[operand[1]]
         _, slots, data = operand
         known = [None if slot is None else self._slots.get(slot) for slot in slots]

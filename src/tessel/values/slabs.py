@@ -22,7 +22,10 @@ from tessel.values.recorder import Log
 from tessel.values.sheaves import Sheaf
 
 GRAIN = 8192  #: Slabs start at multiples of this many items, which is the size of NumPy's buffers.
-_NUMBERS = bool, int, float, complex
+NUMBERS = bool, int, float, complex
+#: The names of those that `usercode.declared.updates` takes to update each item by itself.
+UFUNCS = {"add", "subtract", "multiply", "divide", "maximum", "minimum", "fmax", "fmin"}
+UFUNCS |= {"hypot", "logaddexp", "logical_and", "logical_or", "bitwise_and", "bitwise_or"}
 _AWKWARD = 0.0, -0.0, np.nan, -np.nan, np.inf, -np.inf, 1.0, -1 / 3, 0.7, 3e4, 5.0
 
 Update = Callable[[Any, Any], Any]
@@ -36,10 +39,16 @@ def join(whole: np.ndarray, *parts: np.ndarray) -> None:
     np.concatenate(parts, out=whole.reshape(-1))
 
 
+def replay_each(whole: np.ndarray, *logs: Log) -> None:
+    """Its name tells the master that the array is large, and that a sweep should suit the logs."""
+    recorder.replay(whole, *logs)
+
+
 def replay_rows(part: np.ndarray, shape: tuple[int, ...], start: int, *logs: Log) -> None:
     recorder.replay(_Rows(part, shape, start), *logs)
 
 
+# Only jobs that began before 0.5 have slabs in their graph; see `Link.has_slabs`.
 def replay_slab(part: np.ndarray, shape: tuple[int, ...], start: int, *logs: Log) -> None:
     slab = _Slab(part, shape, start)
     for number, log in enumerate(logs):
@@ -86,7 +95,7 @@ class _Slab:
                 np.seterr(**keywords)
             elif name not in ("refresh", "borrowed"):  # An array of numbers keeps no operand.
                 if name == "call":
-                    update = _in_place(codec.decode(operands.pop(0)[2])[0])
+                    update = in_place(codec.decode(operands.pop(0)[2])[0])
                 elif name.startswith("i"):
                     update = recorder.OPERATIONS[name]
                 else:
@@ -99,15 +108,15 @@ class _Slab:
         """Return whether the update gives the accumulator back."""
         if type(operand) is tuple and isinstance(log, Sheaf) and type(block := operand[2]) is int:
             dtype, shape = codec.array_head(log.heads[block])
-            if shape == self._shape and _may_cut(update, self._part.dtype, dtype):
+            if shape == self._shape and may_cut(update, self._part.dtype, dtype):
                 start = log.sizes[block] - (math.prod(shape) - self._place.start) * dtype.itemsize
                 data = log.read(block, start, start + len(self._part) * dtype.itemsize)
                 update(self._part, np.require(np.frombuffer(data, dtype), requirements="A"))
                 return True
         if type(operand) is tuple:
             operand = codec.decode(recorder.data_of(operand, log))[0]
-        is_number = type(operand) in _NUMBERS or isinstance(operand, np.number)
-        if is_number and _may_cut(update, self._part.dtype, operand.__class__):
+        is_number = type(operand) in NUMBERS or isinstance(operand, np.number)
+        if is_number and may_cut(update, self._part.dtype, operand.__class__):
             update(self._part, operand)
             return True
         before = self._part.copy()
@@ -129,12 +138,12 @@ class _Slab:
 
 
 @functools.cache
-def _in_place(ufunc: np.ufunc) -> Update:
+def in_place(ufunc: np.ufunc) -> Update:
     return lambda target, operand: ufunc(target, operand, out=target)
 
 
 @functools.cache
-def _may_cut(update: Update, dtype: np.dtype, other: np.dtype | type) -> bool:
+def may_cut(update: Update, dtype: np.dtype, other: np.dtype | type) -> bool:
     """Try an update whole and by slab, with an array of this dtype or a number of this class."""
     pairs = np.array(list(itertools.product(_AWKWARD, repeat=2))).T
     first, second = (np.resize(values, 2 * GRAIN + 101) for values in pairs)

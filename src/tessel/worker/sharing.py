@@ -22,7 +22,7 @@ import numpy as np
 
 from tessel.cpython.instances import own_dict
 from tessel.objects.sharing import raw_arrays
-from tessel.protocol.work import HELPER_PREFIX, Call
+from tessel.protocol.work import HELPER_PREFIX, REPLAY, REPLAY_EACH, Call
 from tessel.values import arrays, codec, hooks, recorder, tensors
 from tessel.values._digest import Sample, doubtful
 from tessel.values.errors import Unfit
@@ -260,7 +260,7 @@ class Sharing:
         self._followed, self._changes, self._continued = {}, [], []
         self._has_copies, self._may_wait = has_copies, not has_copies
         self._ticket, self._is_compared = call.ticket, False
-        self._logs = call.inputs[1:] if program.name == "tessel.replay" else _NO_LOGS
+        self._logs = call.inputs[1:] if program.name in (REPLAY, REPLAY_EACH) else _NO_LOGS
         self._raw_uses.may_write, self._raw_uses.has_compared = bool(arguments.writes), False
         by_value = arguments.written_by_value()
         self._follow(0, by_value)

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from tessel.usercode.gating import sources
+from tessel.values.slabs import UFUNCS
 
 #: A call's *reach* is the number of the one row that it updates, or one of these: it updates each
 #: item by itself; it may mix items; it may even change the array's shape.
@@ -18,8 +19,6 @@ EACH, MIXED, UNKNOWN = -1, -2, -3
 #: Given a call's arguments by key, and the array's length.
 Reach = Callable[[dict[Any, Any], int], int]
 
-_UFUNCS = {"add", "subtract", "multiply", "divide", "maximum", "minimum", "fmax", "fmin"}
-_UFUNCS |= {"hypot", "logaddexp", "logical_and", "logical_or", "bitwise_and", "bitwise_or"}
 _PRYING = {"locals", "vars", "eval", "exec", "f_locals"}
 _ARITHMETIC = ast.Name, ast.Constant, ast.BinOp, ast.UnaryOp, ast.operator, ast.unaryop, ast.Load
 
@@ -85,7 +84,7 @@ def _updates(tree: ast.FunctionDef, function: Any) -> Iterator[tuple[ast.AST, in
                     [ast.Name() as name, operand],
                     [ast.keyword("out", ast.Name() as out)],
                 )
-            ) if name.id == out.id and ufunc in _UFUNCS and not isinstance(operand, ast.Starred):
+            ) if name.id == out.id and ufunc in UFUNCS and not isinstance(operand, ast.Starred):
                 if module in function.__code__.co_names and function.__globals__.get(module) is np:
                     yield from ((name, each), (out, each))
 
