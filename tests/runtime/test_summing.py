@@ -15,7 +15,7 @@ from tessel.values.sheaves import StoredSheaf
 from tests.promises.testbed import send
 from tests.support.clusters import running_cluster
 from tests.support.commands import tessel
-from tests.support.releases import CURRENT, TAKE, Installation, build_release
+from tests.support.releases import CURRENT, TAKE, UNNUMBERED, Installation, build_release
 from tests.support.scripts import EMBEDDED, ORACLE, SCRIPT, write_files
 
 FIELD_BYTES = 1_200_000
@@ -50,7 +50,7 @@ SUMS = """
     if os.path.exists("stop"):
         os._exit(9)
 """
-both_ways = pytest.mark.parametrize("way", ["slab", "rows"])
+both_ways = pytest.mark.parametrize("way", ["each", "rows"])
 
 
 def prepare(folder, way, members):
@@ -78,7 +78,7 @@ def four(tmp_path):
 
 
 @both_ways
-def test_parts_are_replayed_apart_and_each_field_moves_once(way, four, tmp_path):
+def test_each_field_moves_once(way, four, tmp_path):
     expected, trace = prepare(tmp_path / "work", way, 64), tmp_path / "trace.json"
     run = four.runner.run(tmp_path / "work", args=[way], options=["--trace", trace])
     assert run.stdout == expected, str(run)
@@ -100,9 +100,9 @@ def test_rows_do_not_wait_for_an_earlier_call_on_another_row(four, tmp_path):
 
 
 def test_why_suggests_rows_while_a_sum_holds_much(four, tmp_path):
-    prepare(folder := tmp_path / "work", "slab", 64)
+    prepare(folder := tmp_path / "work", "each", 64)
     (folder / "gates/0-3").touch()
-    with four.runner.start(folder, args=["slab"]) as running:
+    with four.runner.start(folder, args=["each"]) as running:
         running.wait_for(lambda: done(four), "a first call")
 
         def suggests_rows():
@@ -140,15 +140,32 @@ def test_two_more_members_are_all_that_reuse_runs(way, cluster, tmp_path):
 
 
 def test_a_sum_that_the_last_release_left_unfinished_is_skipped(tmp_path):
-    expected = prepare(folder := tmp_path / "work", "slab", 12)
+    expected = prepare(folder := tmp_path / "work", "each", 12)
     write_files(folder, {SCRIPT: SUMS.replace("tessel.untracked", "")})
     installation = Installation(tmp_path / "environment")
     (tmp_path / "release").mkdir()
     (folder / "stop").touch()
     for source, count in (build_release("0.3.2", tmp_path / "release"), 48), (CURRENT, 0):
         installation.install(source)
-        run = installation.runner.run(folder, args=["slab"], env=TAKE | {"TESSEL_SLOTS": "2"})
+        run = installation.runner.run(folder, args=["each"], env=TAKE | {"TESSEL_SLOTS": "2"})
         assert (run.stdout, members_run(run.stderr).total()) == (expected, count), str(run)
+
+
+def test_a_sum_that_an_earlier_release_cut_into_slabs_keeps_its_done_calls(tmp_path):
+    expected = prepare(folder := tmp_path / "work", "each", 40)
+    installation = Installation(tmp_path / "environment")
+    (tmp_path / "release").mkdir()
+    installation.install(build_release(UNNUMBERED, tmp_path / "release"))
+    (folder / "stop").touch()
+    (folder / "members").write_text("20")
+    assert installation.runner.run(folder, args=["each"], env={"TESSEL_SLOTS": "2"}).status == 9
+    installation.install(CURRENT)
+    run = installation.runner.run(folder, args=["each"], env={"TESSEL_SLOTS": "2"})
+    assert (run.status, members_run(run.stderr).total()) == (9, 0), str(run)
+    (folder / "stop").unlink()
+    (folder / "members").write_text("40")
+    run = installation.runner.run(folder, args=["each"], env={"TESSEL_SLOTS": "2"})
+    assert run.stdout == expected, str(run)
 
 
 @pytest.mark.parametrize("update", ["total += x", "total[row] += x"])

@@ -10,7 +10,7 @@ from tessel.node.room import Room, measure_room
 from tessel.protocol.heads import Member
 from tessel.protocol.nodes import Cause, Reserved, Returned, ToNode
 from tessel.protocol.template import Assist
-from tessel.protocol.work import Body, Corrupt, Finished, Outcome
+from tessel.protocol.work import GIVE_UP, Body, Corrupt, Feed, Finished, Outcome
 from tessel.worker.lane import LaneOutputs
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tests.simulator.clock import Process
@@ -163,11 +163,39 @@ class Workers:
                 lane.receive(feed)
         return True
 
+    def _sweep(self, unit, body, inputs, outputs):
+        """A lane of a sweep, with one slab. It runs all of its calls, or none."""
+        world, values, seconds = self._process.world, {}, []
+        for sent in body.calls:
+            call, total = self._program.calls[sent.ticket], sent.ticket + 1
+            while sent.inputs[0] in body.lane.awaited and not {sent.inputs[0], GIVE_UP} & {*values}:
+                yield 0.001
+                values |= {feed.version: feed.data for feed in self._fed.pop(unit, ())}
+            if GIVE_UP in values or call.raises or call.prints:
+                return Finished(Outcome(0, False, 0, [], [], 0), outputs.spare().take()[1])
+            try:
+                read = [values.get(v) or bytes(inputs.read(v)) for v in sent.inputs]
+            except CorruptInput as error:
+                return Corrupt(error.extent)
+            yield call.seconds
+            seconds.append(call.seconds)
+            made = compute(call, read, self._program.salt(call, world.random))
+            self._checker.attempted(self._program, sent.ticket, sent.inputs, read, made)
+            (values[total],) = made
+            if total in body.lane.readers:
+                self._session.on_feed(unit, Feed(body.lane.readers[total], total, values[total]))
+            if total not in body.unstored:
+                outputs.add(total, made)
+        stored, parts = outputs.take()
+        return Finished(Outcome(len(seconds), False, 0, stored, seconds, sum(seconds)), parts)
+
     def _run(self, unit, work):
         """Do what a worker does, yielding the time that passes."""
         world, body = self._process.world, msgspec.msgpack.decode(work.body, type=Body)
         inputs = Inputs(body, work.extents)
         folder = str(self._process.drive.folder / "work")
+        if body.lane and body.is_sweep:
+            return (yield from self._sweep(unit, body, inputs, Outputs(folder)))
         lane = body.lane and LaneOutputs(folder, body, body.lane)
         outputs, failed = lane or Outputs(folder), False
         values, seconds, handed_over, cut = {}, [], 0, False
