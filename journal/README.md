@@ -64,6 +64,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [The master's shape](shape-of-the-master.md)
 - [Heads grant seats, and nodes share by weight](sharing.md)
 - [Large accumulators](slabs.md)
+- [The sweep, and the end of a sum](the-sweep.md)
 - [A master that is short of CPU](starved-master.md)
 - [Racing a slow node's tasks](stragglers.md)
 - [Units, and the order in which they go](units.md)

@@ -1,0 +1,3 @@
+# The sweep, and the end of a sum
+
+See `core/sweeps.py`.
