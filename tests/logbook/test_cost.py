@@ -8,6 +8,7 @@ import pytest
 from tests.logbook.desk import Desk
 from tests.support.clusters import running_cluster
 from tests.support.commands import wait_until
+from tests.support.scripts import NO_SCOUTS
 
 WORK = """
     import os, time, tessel
@@ -35,6 +36,7 @@ def lines_of(desk):
 
 
 def test_hours_add_up_by_line_over_runs_though_an_edit_moves_the_lines(desk):
+    desk.env |= NO_SCOUTS  # An attempt would end at its note, and count as lost time.
     desk.write(f"""{WORK}
     @tessel.task(cores=2)
     def model(member):
