@@ -10,7 +10,7 @@ import pytest
 from tessel.intercept.preload import loaded
 from tests.support.clusters import running_cluster
 from tests.support.commands import wait_until
-from tests.support.scripts import assert_same, run_with_oracle, write_files
+from tests.support.scripts import EMBEDDED, assert_same, run_with_oracle, write_files
 
 pytestmark = pytest.mark.skipif(
     loaded().tessel_jail_landlock_version() < 3, reason="the kernel has no Landlock"
@@ -368,24 +368,47 @@ def test_a_child_that_goes_on_with_the_loop_leaves_the_scouts_alone(run):
     assert "None" in run(text).stdout
 
 
-def test_a_script_with_a_thread_is_told_once_why_it_has_no_scout(run):
-    text = """
-        import threading
-        threading.Thread(target=lambda: time.sleep(999), daemon=True).start()
-        for member in range(4):
-            print(model(member))
-        """
-    assert run(text).stderr.count("with no scout: the script has other threads") == 1
+THREAD = "import threading; threading.Thread(target=lambda: time.sleep(999), daemon=True).start()"
+#: Seccomp makes one system call fail, as a kernel or a container that lacks it would.
+LACKING = """
+import struct
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, {0}), (6, 0, 0, 0x50000 | 38), (6, 0, 0, 0x7FFF0000)]
+text = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+assert not ctypes.CDLL(None).prctl(38, 1, 0, 0, 0)
+assert not ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", len(rules), ctypes.addressof(text)))
+del text
+"""
+HINDRANCES = {
+    "the script has other threads": THREAD,
+    "the script handles SIGCHLD": "import signal; signal.signal(signal.SIGCHLD, lambda *_: None)",
+    "that needs Linux 6.2 or later": LACKING.format(444),  # `landlock_create_ruleset`.
+    "it could not be jailed": LACKING.format(446),  # `landlock_restrict_self`.
+}
 
 
-def test_a_script_that_cannot_be_jailed_is_told_once(run):
+@pytest.mark.parametrize("reason", HINDRANCES)
+def test_a_script_with_no_scout_is_told_why_once_its_waits_are_costly(tmp_path, reason):
+    loop = """
+member = 0
+while not os.path.exists("../enough"):
+    assert model(member, counts=False) == np.tanh(member / 10)
+    member += 1
+"""
+    write_files(tmp_path, {"work/script.py": f"{PRELUDE}\n{HINDRANCES[reason]}{loop}"})
+    how = {"args": ["token"], "env": {"TESSEL_SLOTS": "8"}}
+    with EMBEDDED.start(tmp_path / "work", **how) as running:
+        running.wait_for(lambda: "no scout" in running.stderr, "the notice")
+        (tmp_path / "enough").touch()
+        outcome = running.finish()
+    assert (outcome.status, outcome.stderr.count(f"no scout: {reason}")) == (0, 1), str(outcome)
+
+
+def test_a_loop_that_only_collects_results_is_not_told(run):
     text = """
-        import signal
-        signal.signal(signal.SIGCHLD, lambda *_: None)
-        for member in range(4):
-            print(model(member))
-        """
-    assert run(text).stderr.count("with no scout: the script handles SIGCHLD") == 1
+for result in [model(member, counts=False) for member in range(MEMBERS)]:
+    print(result)
+"""
+    assert "no scout" not in run(THREAD + text).stderr
 
 
 @pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGINT])

@@ -61,6 +61,7 @@ _BY_FUNCTION = {
 _told: dict[str, Advice] = {}
 _put_off: dict[str, Advice] = {}
 has_scouts = False  #: Whether run-ahead is at work on the script's loop.
+why_no_scouts = ""  #: If it cannot be. That is worth saying only once waits have cost something.
 
 
 def tell(site: str, advice: Advice) -> None:

@@ -30,8 +30,7 @@ class Cause(Enum):
     )
     SYNC_IN_LOOP = (
         "the script syncs here again and again, and submits nothing while it waits",
-        "Move the sync out of the loop: keep the futures in a list, and sync the list afterwards."
-        " Collect the results in a list, and use them after the loop.",
+        "Move the sync out of the loop: keep the futures in a list, and sync the list afterwards.",
     )
     FEW_TASKS = (
         "there are fewer tasks than slots while the script waits for {task}",

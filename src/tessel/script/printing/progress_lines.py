@@ -52,12 +52,16 @@ def summarize(snapshot: Snapshot, seconds: float) -> list[str]:
 
 def name_waits(snapshot: Snapshot) -> list[str]:
     """Return advice for the lines whose waits have cost much, and that have not had any."""
-    return [
+    waits = filter(_is_wait, snapshot.insight.limits)
+    costly = [limit for limit in waits if limit.overall >= _NOTABLE_SHARE]
+    lines = [
         f"{_name(limit)}. {limit.remedy}"
-        for limit in filter(_is_wait, snapshot.insight.limits)
-        if limit.overall >= _NOTABLE_SHARE
-        and advice.is_news(limit.site, advice.Advice(limit.problem, limit.remedy))
+        for limit in costly
+        if advice.is_news(limit.site, advice.Advice(limit.problem, limit.remedy))
     ]
+    if costly and (why := advice.why_no_scouts) and advice.is_news("", advice.Advice(why, "")):
+        lines.append(f"loops that wait run one turn at a time, with no scout: {why}")
+    return lines
 
 
 def _is_wait(limit: Limit) -> bool:
