@@ -49,6 +49,7 @@ from tessel.values.residue import Settings
 #: calls, and before that of an attribute that one assigns to.
 SETTER, PLACE = "=setter ", "=place "
 LIBRARY = "=library "  #: Before the name of an installed package that a task seems to change.
+_LASTING = "limits", "signals", "priority"  # Tables.
 _ADVICE = (
     "and tasks that run at once cannot share one stream. Pass each task a seed, and use"
     " numpy.random.default_rng(seed) in it"
@@ -60,6 +61,7 @@ class Guest:
         """`discard` drops what has been printed and written since the last task."""
         self.state: bytes | None = None  #: The one in force.
         self.cores = 1
+        self.is_altered = False  #: Whether a task has changed what cannot surely be put back.
         self._threads: dict[str, int] | None = threads.chosen_in(origin.environment)
         #: Says whether the last task left nothing for `after_task` to deal with.
         self.is_untouched: Callable[[], bool] = bool
@@ -202,6 +204,7 @@ class Guest:
         """The process's own tables are put back with the next state, and libraries' here."""
         before, left = self._before, state.EVERYTHING.diff(self._before)
         left = [change for change in left if change[0] != "variables"]
+        self.is_altered |= any(c[0] in _LASTING and c[:2] not in self._imported for c in left)
         libraries.TABLES.apply(
             (table, key, before.get((table, key), ABSENT))
             for table, key, _ in left
