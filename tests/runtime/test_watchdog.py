@@ -1,22 +1,22 @@
-"""The thread that cuts a long unit short."""
+"""A worker's watchdog costs nothing while a long task runs."""
 
-import subprocess
-import sys
-
-CANCELLED = """
+import threading
+import time
+from types import SimpleNamespace
 from unittest import mock
-from tessel.worker import process
 
-worker, unit = mock.Mock(), mock.MagicMock(began=0.0, current=0)
-worker._channel.send.side_effect = BrokenPipeError
-unit.body.seconds, unit.body.separable.return_value = 0.0, 0
-unit.outputs.take.return_value = [], []
-process._finished = mock.Mock()
-process.Worker._look_at(worker, unit)
-print(worker._channel.send.called)
-"""
+import pytest
+
+from tessel.worker.process import Worker
 
 
-def test_it_says_nothing_if_the_node_has_just_cancelled_the_unit():
-    ended = subprocess.run([sys.executable, "-c", CANCELLED], capture_output=True, text=True)
-    assert (ended.stdout, ended.stderr) == ("True\n", "")
+def test_it_sleeps_until_its_unit_is_overdue():
+    worker = Worker.__new__(Worker)
+    worker._lock, worker._busy = threading.Lock(), mock.Mock()
+    unit = SimpleNamespace(cut=False, began=time.monotonic(), body=SimpleNamespace(seconds=3000))
+    worker._watched, worker._busy.wait.side_effect = unit, [True, InterruptedError]
+    with pytest.raises(InterruptedError):
+        worker._watch()
+    first, second = (call.args[0] for call in worker._busy.wait.call_args_list)
+    assert first is None and 1000 < second < 3000
+    worker._busy.set.assert_not_called()
