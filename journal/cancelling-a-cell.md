@@ -27,6 +27,14 @@ Where one of those cannot be had, which is known before anything is cancelled, t
 
 A report for each cancelled call would have the script raise thousands of errors, and the logbook list them. So only the first has one, and the others fail as if they had read from it.
 
+## What checks found
+
+Random programs of operations on paths ran as cells, with a failure or an interrupt at a random line, and then went on in the next cell. With the faults below mended, all 60 matched the oracle's files at both points.
+
+- IPython looks for source files as it formats a traceback. That waited for the cell's tasks, so a third of the interrupts hung before anything was cancelled.
+- A path whose last writer never ran fell back to an earlier version, but under its first writer's ticket. So a later call's file passed for one from before the cut.
+- That fell back one version at a time. With 400 members of 40 steps on 16 slots, an interrupt took 33 to 39 s. It now takes 1.2 to 2.0 s, on 128 slots too, and once with a node killed just before.
+
 ## What remains
 
 Python's own variables do not go back: `del data` after a cancelled call has dropped it. An object whose version at the call was freed keeps later calls' writes, with a notice.

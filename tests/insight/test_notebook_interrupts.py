@@ -69,6 +69,7 @@ def cut_short(notebook, cell, how="hang"):
     "loop",
     [
         "results = [advance(m, how) for m in range(3000)]; all_called()",
+        "advance(0, how), all_called(), os.makedirs('a/b'), os.path.exists('c')",
         "all_called()\nfor m in range(3000): print(advance(m, how))",
     ],
 )
@@ -169,6 +170,7 @@ def test_later_changes_of_files_go_back(notebook, how, tmp_path):
         os.remove("raw"), table.write("after\\n"), table.flush()
         pathlib.Path("done").write_text("done")
         tessel.sync([copy("other", "old"), copy("other", "shared")]) if how == "raise" else 0
+        copy("out", "shared"), copy("out", "shared")
         all_called()
     """
     result = cut_short(notebook, cell, how)

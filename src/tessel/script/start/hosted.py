@@ -146,6 +146,7 @@ def gate_notebook() -> None:
         magics.gate_earlier_functions(shell.user_global_ns)
         magics.watch(shell)
         shell.showtraceback = functools.partial(_show_traceback, shell.showtraceback)
+        _unwatch_tracebacks(shell.InteractiveTB)
     else:
         before_import.catch_up_with_seeds()
 
@@ -154,6 +155,17 @@ def _show_traceback(show: Callable[..., None], *arguments: Any, **options: Any) 
     if (error := sys.exception()) is not None:
         runner.hide_own_frames(error)
     show(*arguments, **options)
+
+
+def _unwatch_tracebacks(formatter: Any) -> None:
+    """It looks for source files in the job's folder, which would wait for the cell's tasks."""
+    from tessel.paths.hooks import unwatched
+
+    def structured_traceback(*arguments: Any, **options: Any) -> Any:
+        with unwatched:
+            return usual(*arguments, **options)
+
+    usual, formatter.structured_traceback = formatter.structured_traceback, structured_traceback
 
 
 def ipython() -> Any:

@@ -91,12 +91,13 @@ class Cells:
                 session.await_cell()
             except KeyboardInterrupt as interrupt:
                 errors.append(interrupt)
+        is_interrupted = errors or isinstance(shown, KeyboardInterrupt)
         try:
-            if errors or isinstance(shown, KeyboardInterrupt):
-                self._is_deaf = True  # From here on, one would leave later lines' changes in place.
-                if not (self._was_signalled and session.cancel_cell()):
-                    session.abandon_cell()
-            self._is_deaf = not session.is_cell_behind
+            self._is_deaf = True  # One that came now would leave later lines' changes in place.
+            is_cancelled = is_interrupted and self._was_signalled and session.cancel_cell()
+            if is_interrupted and not is_cancelled:
+                session.abandon_cell()
+            self._is_deaf = bool(is_cancelled or session.find_cut(shown))
             return errors + session.end_cell(shown)
         finally:
             self._is_deaf = False
