@@ -185,6 +185,11 @@ LOOPS = {
             advance(member, np.zeros(1 + member), "out.txt")
             print(np.loadtxt("out.txt"))
         """,
+    "overwrites one file that it reads only now and then": """
+        for member in range(MEMBERS):
+            advance(member, state := np.zeros(1 + member), "out.txt")
+            print(state, member % 3 or np.loadtxt("out.txt"))
+        """,
     "is a comprehension": """
         print([float(model(member)) for member in range(MEMBERS)])
         """,
@@ -248,6 +253,50 @@ def test_relays_finish_turns_if_no_finisher_fits(run, loop):
             forking.Forker.fork_finisher = None
         """
     assert run(text + LOOPS[loop]).report["ahead: adopted"] > 0
+
+
+@pytest.mark.parametrize("deed", ["getattr(os, 'ch' + 'mod')(out, 0o600)", "os.truncate(out, 0)"])
+def test_an_attempt_over_a_pending_file_stands_only_if_that_was_as_it_assumed(run, deed):
+    """A task that names `chmod` would read the older file, and so have no attempts."""
+    text = """
+        @task
+        def write(member, out: WriteFile):
+            meet(member, True)
+            with open(os.open(out, os.O_WRONLY | os.O_CREAT, 0o666), "w") as file:
+                size = os.fstat(file.fileno()).st_size if member == 9 else 0
+                file.write("longer")
+                file.truncate()
+            if member == 8:
+                DEED
+            return size > 0
+        for member in range(MEMBERS):
+            print(write(member, "out"))
+        print(oct(os.stat("out").st_mode))
+        """
+    assert run(text.replace("DEED", deed)).report["ahead: adopted"] > 0
+
+
+def test_a_call_that_settles_just_before_a_look_leaves_its_line_waiting(run):
+    text = """
+        @task
+        def write(member):
+            time.sleep(0.05)
+            with open("out", "w") as file:
+                print(member, file=file)
+        if not IS_LINE_BY_LINE:
+            from tessel.paths.undeclared.looks import Looks
+            def should_wait(self, *args, usual=Looks._should_wait):
+                is_wise = usual(self, *args)
+                if member == 2:
+                    self._link.wait()
+                return is_wise
+            Looks._should_wait = should_wait
+        for member in range(5):
+            write(member)
+            with open("out") as file:
+                print(file.read())
+        """
+    assert run(text, TESSEL_AHEAD="0").stderr == ""
 
 
 def test_a_script_that_never_waits_in_a_loop_has_no_scout(run):

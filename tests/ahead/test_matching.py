@@ -5,7 +5,7 @@ import marshal
 import pytest
 
 from tessel.core.ahead.matching import _serve_alike
-from tessel.protocol.work import FOLDERS, OLD_SIZES, REPLACING, TIMES
+from tessel.protocol.work import FOLDERS, HUGE_OR_PENDING, HUGE_SIZE, OLD_SIZES, REPLACING, TIMES
 
 
 def arguments(path="/out", digits=b"2", sizes=b" 100", folders=b"", times=b"", value=1):
@@ -20,6 +20,8 @@ def arguments(path="/out", digits=b"2", sizes=b" 100", folders=b"", times=b"", v
     [
         ({"times": b" 0:ab:1"}, {"times": b" 0:cd:12345"}),
         ({"sizes": b" 7"}, {"sizes": b" 100000"}),
+        ({"sizes": b" 7"}, {"sizes": b" %d" % HUGE_OR_PENDING}),
+        ({"sizes": b" "}, {"sizes": b" %d" % HUGE_OR_PENDING}),
         ({"sizes": b" 7", "folders": b" 0:1:1"}, {"sizes": b" 100000", "folders": b" 0:1:1"}),
         ({"path": "/tessel-scratch-a/1000000003/f"}, {"path": "/tessel-scratch-a/1000000009/f"}),
     ],
@@ -43,3 +45,8 @@ def test_what_no_scout_can_know_may_differ(call, attempt):
 )
 def test_nothing_else_may(call):
     assert not _serve_alike(arguments(**call), arguments())
+
+
+def test_a_huge_size_stands_for_no_pending_file_and_none_stands_for_an_empty_one():
+    assert not _serve_alike(arguments(sizes=b" "), arguments(sizes=b" %d" % HUGE_SIZE))
+    assert not _serve_alike(arguments(sizes=b" 0"), arguments(sizes=b" %d" % HUGE_OR_PENDING))

@@ -46,7 +46,7 @@ from tessel.paths.times import DiskTimes
 from tessel.paths.undeclared.looks import How, Looks
 from tessel.paths.updates import Base
 from tessel.paths.vigils import Vigils
-from tessel.protocol.work import FOLDERS, OLD_SIZES, REPLACING, TIMES
+from tessel.protocol.work import FOLDERS, HUGE_OR_PENDING, HUGE_SIZE, OLD_SIZES, REPLACING, TIMES
 from tessel.trees.descriptions import paths_in
 from tessel.trees.sights import status_of
 from tessel.trees.tree import (
@@ -82,8 +82,6 @@ _PERMISSIONS = 0o7777 << PERMISSIONS_SHIFT
 _MAX_LINKED_BYTES = 256 * 2**20
 _MAX_PLACED = 500_000
 _UPDATE = READ | WRITE
-
-_HUGE = b" %d" % 10**15
 
 
 class UnusualPaths(BaseException):
@@ -217,7 +215,7 @@ class Describer:
             digits = [_digit(mode, self._state(name, mode)) for name, mode in self._writes]
             description += (replacing := REPLACING % b"".join(digits))
             if occupied := [at for at, digit in enumerate(digits) if int(digit, 16) & 2]:
-                sizes = b"".join(self._old_size(self._writes[at][0].real) for at in occupied)
+                sizes = b"".join(self._old_size(*self._writes[at]) for at in occupied)
                 description += OLD_SIZES % (len(description), sizes)
         if count or self._inner:
             folders = [(at, self._new_folders(*write)) for at, write in enumerate(self._writes)]
@@ -277,10 +275,10 @@ class Describer:
         number = self._scratch.number(folder + "/")
         return number is None or folder != f"{self._scratch.root}{number}"
 
-    def _old_size(self, path: str) -> bytes:
-        status = None if path in self._entries else status_of(path)
+    def _old_size(self, name: Name, mode: int) -> bytes:
+        status = None if (path := name.real) in self._entries else status_of(path)
         if self._disk.is_private and path not in self._entries and (not status or status.st_size):
-            return _HUGE  # A call may adopt an attempt that was told of a larger file than its own.
+            return b" %d" % (HUGE_OR_PENDING if mode & REPLACES else HUGE_SIZE)  # See `covers`.
         return b" %d" % status.st_size if status else b" "
 
     def _state(self, name: Name, mode: int) -> int:

@@ -141,7 +141,8 @@ class Looks:
             self.open_files.saw_open(path, look.line)
         link, line = self._link, (how, look.code, look.number)
         is_repeated, self._last[line] = self._last.get(line) == path, path
-        if link.settled >= link.next_ticket:
+        settled = link.settled  # Read once: a call that settles from here on counts as awaited.
+        if settled >= link.next_ticket:
             if line not in self._lines:
                 is_strict = look.is_relayed or sights.status_of(path)
                 self._lines[line] = _Line.EARLY if is_strict else _Line.LENIENT
@@ -170,12 +171,11 @@ class Looks:
         if (is_wise or (may_wait and is_at_stake)) and follows < link.next_ticket:
             link.wait(follows - 1)
         elif (is_wise or (may_wait and is_at_stake)) and _may_wait():
-            since = link.settled
             link.wait(unless=lambda: is_threads and bool(self.signals))
-            if self._came(how, path, look, since):
+            if self._came(how, path, look, settled):
                 self._lines[line] = _Line.WAITS
             elif is_wise:
-                self._lines[line], self._needless = _Line.GOES_ON, (since, link.next_ticket)
+                self._lines[line], self._needless = _Line.GOES_ON, (settled, link.next_ticket)
         if (
             is_threads
             and how not in _CHANGING

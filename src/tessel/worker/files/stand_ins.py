@@ -3,6 +3,7 @@
 from collections.abc import Container, Iterable, Iterator, Mapping
 from stat import S_IFREG, S_ISREG
 
+from tessel.protocol.work import HUGE_OR_PENDING
 from tessel.trees.sights import MISSING, UNSTEADY, Shape, Sight, in_tree
 from tessel.trees.tree import Tree
 from tessel.values.uses import Old, Read, name_of
@@ -45,7 +46,7 @@ def inherited(
     """
     for path, size in sizes.items():
         mode, _ = left.get(path, (0, 0))
-        if size is None and S_ISREG(mode) and path not in settled:
+        if size in (None, HUGE_OR_PENDING) and S_ISREG(mode) and path not in settled:
             yield Read(name_of(path), UNSTEADY, mode=mode, old=Old.PERMISSIONS)
 
 
