@@ -30,6 +30,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Three million realistic tasks on 51,200 slots](three-million-realistic-tasks.md)
 - [Two terabytes on real machines](two-terabytes.md)
 - [Large states and histories stay on their nodes](states-that-stay.md)
+- [A reader of one file of a large folder](one-file-of-a-folder.md)
 
 ## Run-ahead
 

@@ -107,6 +107,51 @@ EDITS = """
     print(*tessel.sync(seen), sep="\\n")
 """
 
+# Its folder is large enough to be stored in portions. Two files are equal, and some have no bytes.
+PORTIONS = """
+    import hashlib, os, random, sys, tessel
+    from pathlib import Path
+    from tessel import ReadDir, ReadFile, ReadWriteDir, ReadWriteFile, WriteDir
+
+    SIZES = {"a": 5, "a.b/c": 0, "a0": 9, "b/a": 2, "b/c/d": 0.001, "b/c/e": 3, "b/f": 0, "c": 9}
+    SIZES |= {"d": 0.3, "e": 0.3, "\\udcff": 6}
+
+    @tessel.task(timeout=100)
+    def fill(run: WriteDir):
+        for name, size in SIZES.items():
+            Path(run, name).parent.mkdir(parents=True, exist_ok=True)
+            Path(run, name).write_bytes(random.Random(size).randbytes(int(size * 10**6)))
+
+    @tessel.task(timeout=100)
+    def read(path: ReadFile):
+        return hashlib.sha256(Path(path).read_bytes()).hexdigest()
+
+    @tessel.task(timeout=100)
+    def read_all(folder: ReadDir):
+        return [read(path) for path in sorted(Path(folder).rglob("*")) if path.is_file()]
+
+    @tessel.task(timeout=100)
+    def read_both(path: ReadFile, folder: ReadDir):
+        return read(path), read_all(folder)
+
+    @tessel.task(timeout=100)
+    def add(run: ReadWriteDir, log: ReadWriteFile):
+        Path(run, "new").write_text("new")
+        with open(log, "a") as file:
+            file.write("more")
+
+    if sys.argv[1] == "one":
+        fill(run := tessel.scratch("run"))
+        print(tessel.sync([read(run / "b/a") for _ in range(8)]))
+    else:
+        fill(run := Path("run"))
+        found = [read(run / name) for name in SIZES]
+        found += [read_all(run / name) for name in ("a.b", "b", "b/c", "")]
+        found.append(read_both(run / "c", run / "b"))
+        add(run, run / "b/c/e")
+        print(tessel.sync([*found, read_all(run), read(run / "a")]))
+"""
+
 
 def sent_bytes(cluster):
     return sum(node["sent_bytes"] for node in cluster.status()["nodes"])
@@ -146,3 +191,15 @@ def test_a_resume_finds_the_bases_or_makes_them_again(tmp_path, loss):
         assert_same(expected, resumed)
         assert resumed.report["skipped"] == 8
         assert ("runs again" in resumed.stderr) == (loss == "one base")
+
+
+def test_any_path_of_a_large_folder_can_be_read(cluster, tmp_path):
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, {"script.py": PORTIONS}, args=["all"]))
+
+
+def test_a_reader_of_one_file_of_a_large_folder_fetches_only_that(tmp_path):
+    with running_cluster(tmp_path / "cluster", nodes=4, slots=1) as cluster:
+        script = {"script.py": PORTIONS}
+        assert_same(*run_with_oracle(cluster.runner, tmp_path, script, args=["one"]))
+        wait_until(lambda: sent_bytes(cluster) >= 34_000_000, "the nodes' figures")
+        assert sent_bytes(cluster) < 60_000_000  # Its second copy takes 35 MB.

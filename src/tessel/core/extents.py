@@ -4,6 +4,7 @@ from typing import ClassVar
 
 from tessel.core.columns import Column, Table
 from tessel.protocol.nodes import Extent
+from tessel.protocol.work import Portions
 
 FREED = -1
 _ENTRY_OVERHEAD_BYTES = 120
@@ -26,6 +27,7 @@ class Extents(Table):
         self._dead: list[int] = []
         #: For each live recipe (see `store.recipes`), the extents that it has a reference to.
         self.bases: dict[int, list[int]] = {}
+        self.portions: dict[int, Portions] = {}  #: Of some of those.
         #: The bytes of recent extents of small versions, so that those travel inside messages.
         self.cache: dict[int, bytes] = {}
         self._cache_room = self._cache_bytes = cache_bytes
@@ -54,6 +56,7 @@ class Extents(Table):
         """It has lost its last reference."""
         self._uncache(number)
         self._dead.append(number)
+        self.portions.pop(number, None)
         for base in self.bases.pop(number, ()):
             self.release(base)
 

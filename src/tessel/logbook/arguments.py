@@ -13,14 +13,13 @@ from typing import Any
 import numpy as np
 
 from tessel.logbook.entries import Call, Line
-from tessel.protocol.work import SCRATCH_FOLDER
+from tessel.protocol.work import DESCRIPTION, SCRATCH_FOLDER
 from tessel.trees.descriptions import paths_in
 from tessel.trees.tree import WRITE
 from tessel.values import immutables, nodes
 from tessel.values.nodes import Node
 
 _MOST_ITEMS, _MOST_LEVELS, _MOST_CHARACTERS = 12, 4, 400
-_DESCRIPTION = 7  # A position in a call.
 _SCRATCH = re.compile(f".*{SCRATCH_FOLDER.pattern.decode()}/?")
 _DATES = {each.__name__: each for each in (datetime.date, datetime.datetime, datetime.time)}
 _atoms = reprlib.Repr()
@@ -36,8 +35,8 @@ def spell(call: Call, lines: list[Line]) -> str:
 def declared_paths(call: Call, folder: bytes) -> Iterator[tuple[bytes, list[int], bool]]:
     """Yield each real path, the versions that the call finds there, and whether it writes it."""
     parts, inputs = marshal.loads(call.arguments), iter(call.inputs)
-    if type(parts) is list and parts[_DESCRIPTION]:
-        _, directory, arguments = marshal.loads(parts[_DESCRIPTION])
+    if type(parts) is list and parts[DESCRIPTION]:
+        _, directory, arguments = marshal.loads(parts[DESCRIPTION])
         for mode, _, spelling, route, sources in paths_in(arguments):
             path = os.fsencode(route[0] if route else os.path.join(directory, spelling))
             real = os.path.normpath(os.path.join(folder, path))
@@ -81,7 +80,7 @@ class _Speller:
         if type(parts) is tuple:
             parts = [(), (), None, parts, {}, (), (), None]
         self._groups, _, _, self._positional, self._keywords, self._table = parts[:6]
-        self._paths = marshal.loads(parts[_DESCRIPTION])[2] if parts[_DESCRIPTION] else []
+        self._paths = marshal.loads(parts[DESCRIPTION])[2] if parts[DESCRIPTION] else []
 
     def whole(self) -> str:
         line = self._lines[self._call.site]

@@ -7,6 +7,8 @@ recipe is never a base, so a version depends on no chain. See `journal/shared-bl
 
 import tempfile
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import cast
 
 import msgspec
 
@@ -31,7 +33,8 @@ class Recipe(Record):
     blocks: list[Block]
     end: bytes
 
-    def join(self, bases: Sequence[Buffer | Joined]) -> Joined:
+    def join(self, bases: Sequence[Buffer | Joined | None]) -> Joined:
+        """A base may be None, if none of its blocks will be read."""
         pieces = (piece for at, *span in self._runs() for piece in _pieces(bases[at], *span))
         return Joined([*pieces, self.end])
 
@@ -49,7 +52,19 @@ encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Recipe).decode
 
 
-def _pieces(data: Buffer | Joined, start: int, stop: int) -> list[Buffer]:
+@dataclass
+class _Absent:
+    """It takes up room among the pieces. To read it is an error."""
+
+    size: int
+
+    def __len__(self) -> int:
+        return self.size
+
+
+def _pieces(data: Buffer | Joined | None, start: int, stop: int) -> list[Buffer]:
+    if data is None:
+        return [cast(Buffer, _Absent(stop - start))]
     return data.between(start, stop) if isinstance(data, Joined) else [memoryview(data)[start:stop]]
 
 
