@@ -190,6 +190,14 @@ LOOPS = {
             advance(member, state := np.zeros(1 + member), "out.txt")
             print(state, member % 3 or np.loadtxt("out.txt"))
         """,
+    "makes and removes one folder": """
+        import shutil
+        for member in range(MEMBERS):
+            os.mkdir("run")
+            advance(member, np.zeros(2), "run/out.txt")
+            print(np.loadtxt("run/out.txt"))
+            shutil.rmtree("run")
+        """,
     "is a comprehension": """
         print([float(model(member)) for member in range(MEMBERS)])
         """,

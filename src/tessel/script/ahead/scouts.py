@@ -115,6 +115,7 @@ class Spine(_Scout):
         self._lane = Lane(known.slots)
         self._has_turned = {number for number, it in known.stack.habits.items() if it.has_turned}
         self._habit = (self._free_turns() or [scope])[-1].loop.habit
+        self._inherited = known.stack.turns[:]
         self._skipped: list[Turn] = []  # The stack at the last skip.
         self._calls: list[Call] = []  # Since then,
         self._calls_before: list[Call] = []  # and before.
@@ -357,7 +358,9 @@ class Spine(_Scout):
         self._link.leave_calls()
         runtime = self._forker.runtime
         paths = runtime.files.forget_paths(turn.began[0])
-        self._forker.roll_back_files(turn.began[1])
+        # The disk has the first half of the turn that it was forked in, which the rest may clear up.
+        if turn not in self._inherited:
+            self._forker.roll_back_files(turn.began[1])
         for path in paths:
             self._tainted[path if runtime.exists(path) else f"missing {path}"] = self._skipped
         for each in self._stack.turns:
