@@ -32,3 +32,10 @@ The same tester found `tasks_buffered_records_are_lost` and `resume_doubles_rows
 The stop for a removal also failed a rehearsal of CI, as managers remove their folders too: `test_idle_pools_and_managers_are_not_awaited`,
 `test_the_thread_of_joblibs_pool_is_no_writer`, and the cases `kept-pool-prints`, `a-manager-outlives-its-call-in-a-kept-folder` and
 `joblibs-pool-imports-the-users-modules`. Each passes without it.
+
+## Later: prints and log records
+
+What a helper printed between calls already went with its worker's next ticket, but not after its last call, or before one of a new task. The worker now sends that by itself,
+and the script shows it at its end. To show it at once was rejected: a handler would run on the retiring thread, which holds the disk's lock.
+A log opened with `w` still lost the record at first, since `logging.shutdown` had closed it, so that close now waits. The lateness is `helpers_print_is_late`.
+The entry for filters is narrower too; see [that one](piped-program-lost-its-output.md).

@@ -1,5 +1,6 @@
 """An output that a program of the task's is still writing is not taken."""
 
+import dataclasses
 import re
 
 import pytest
@@ -833,6 +834,34 @@ def test_a_trials_helper_adds_no_row(cluster, tmp_path):
     outcome = run(cluster.runner, tmp_path, body)
     rows = outcome.files["log"][1].split()
     assert outcome.status == 0 and len(rows) == len(set(rows)), str(outcome)
+
+
+@pytest.mark.parametrize(("mode", "end"), [("a", "task(lambda: None)()"), ("w", "")])
+def test_what_a_helper_prints_and_logs_between_calls_arrives(tmp_path, mode, end):
+    body = f"""
+        import logging, threading
+
+        def later(gate):
+            open(gate).close()
+            print("uploaded"), logging.warning("sent")
+            open(gate + "2", "w").close()
+
+        @task
+        def member(gate):
+            logging.warning("ran")
+            threading.Thread(target=later, args=[gate], daemon=True).start()
+
+        logging.basicConfig(filename="log", filemode={mode!r}, format="%(message)s")
+        os.mkdir(gates := tessel.untracked(os.path.abspath("../gates")))
+        os.mkfifo(gate := gates + "/go"), os.mkfifo(gate + "2")
+        tessel.sync(member(gate))
+        print("waiting")
+        open(gate, "w").close(), open(gate + "2").close()
+        {end}
+    """
+    outcome = run(dataclasses.replace(EMBEDDED, env={"TESSEL_SLOTS": "1"}), tmp_path / "work", body)
+    found = outcome.status, outcome.stdout, outcome.files["log"][1]
+    assert found == (0, "waiting\nuploaded\n", b"ran\nsent\n"), str(outcome)
 
 
 def test_a_row_added_just_before_the_end_arrives(cluster, tmp_path):

@@ -45,6 +45,7 @@ class Late(IntEnum):
     STAYS = 5  #: The worker has one that may wake unasked. The node and the master keep this,
     DIED = 6  #: and pass it on in this form if they lose that worker.
     LEFT = 7  #: The worker has its first helper, so it is due a `LastLook`.
+    PRINTED = 8  #: A helper has printed or logged this, and no call will bring it.
 
 
 class LateWrite(Message):

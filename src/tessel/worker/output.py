@@ -33,7 +33,7 @@ _libc = ctypes.PyDLL(None)
 _C_STDOUT = ctypes.c_void_p.in_dll(_libc, "stdout")
 _ADD_SEALS, _SEAL_SHRINK = 1033, 2
 _MAX_COPIED_BYTES = 2**20  # Between calls.
-#: The events of a forked process that outlive it, line by line.
+#: The events of a forked process or a helper that outlive it, line by line.
 _LASTING = ("log",)
 _OF_FILLS = "filling", "filled", "cleared", "recursing", "made", "owning"
 
@@ -116,6 +116,15 @@ class Capture:
         if length == self._taken and not self._writes:
             return b""
         return marshal.dumps([part for piece in self._merge(length) for part in _cut(piece)], 2)
+
+    def take_lasting(self) -> bytes:
+        """The same with no call to answer for it, so of the events only those that last."""
+        if not (printed := self.take()):
+            return b""
+        pieces = marshal.loads(printed)
+        return marshal.dumps(
+            [b"" if type(p) is tuple and p[0] not in _LASTING else p for p in pieces], 2
+        )
 
     def _merge(self, length: int) -> list[Any]:
         """Return pieces that come from the descriptor and from `sys.stdout` by turns."""

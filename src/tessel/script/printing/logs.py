@@ -14,6 +14,7 @@ import logging
 import operator
 import os
 import sys
+import threading
 from collections.abc import Collection, Iterable
 from typing import Any
 
@@ -194,7 +195,9 @@ class Logs:
             self._finished.append(handler)
 
         self._output.in_turn(finish)
-        self._close_finished()
+        # At the exit a file stays open until `_end`, for the records of tasks' helpers.
+        if threading.main_thread().is_alive() or type(handler) is not logging.FileHandler:
+            self._close_finished()
 
     def _close_finished(self) -> None:
         while self._finished and not self._output.is_replaying():

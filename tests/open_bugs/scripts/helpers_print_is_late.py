@@ -1,5 +1,6 @@
 #: Wrong answers
-#: What a thread that a task left waiting prints between calls is lost. Wait for it in the task.
+#: What a thread that a task left waiting prints or logs between calls comes late: with its worker's next call, or at the script's end. A run
+#: that stops first shows none of it. Wait for it in the task.
 #: Shows: another stdout: exit status 0
 """No call is running that could take it."""
 
@@ -28,3 +29,4 @@ sync(member())
 os.mkdir(GO)
 while os.path.exists(GO):
     time.sleep(0.01)
+print("ended")
