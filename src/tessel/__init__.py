@@ -7,7 +7,7 @@ import sys
 
 TYPE_CHECKING = False  # `typing` is slow to import.
 if TYPE_CHECKING:
-    from tessel.script.api import barrier, mpirun, put, scratch, sync, untracked
+    from tessel.script.api import barrier, checkpoint, mpirun, put, scratch, sync, untracked
     from tessel.script.api import map as map
     from tessel.script.failures import TaskCrashed
     from tessel.script.tasks import task
@@ -41,6 +41,7 @@ __all__ = [
     "WriteDir",
     "WriteFile",
     "barrier",
+    "checkpoint",
     "mpirun",
     "put",
     "scratch",
@@ -52,7 +53,7 @@ __all__ = [
 _HOMES = {
     "task": "script.tasks",
     "TaskCrashed": "script.failures",
-    **dict.fromkeys(("barrier", "map", "mpirun", "put"), "script.api"),
+    **dict.fromkeys(("barrier", "checkpoint", "map", "mpirun", "put"), "script.api"),
     **dict.fromkeys(("scratch", "sync", "untracked"), "script.api"),
     **dict.fromkeys(("CannotTravel", "TaskMisuse"), "values.errors"),
 }

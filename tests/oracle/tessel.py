@@ -37,6 +37,10 @@ def mpirun(ranks):
     return ["mpirun", "--oversubscribe", "--bind-to", "none", "-n", str(ranks)]
 
 
+def checkpoint():
+    pass
+
+
 def sync(value):
     """Every value is already up to date."""
     return value

@@ -23,8 +23,10 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from tessel.node.attempts import Attempt
+from tessel.node.checkpoints import Verdict, refuse
 from tessel.node.cores import Booking, Cores, Tenant
 from tessel.node.writer import Later
+from tessel.protocol.checkpoints import Save
 from tessel.protocol.framing import Message
 from tessel.protocol.nodes import Cause, Extent, Returned, Shown, Stderr
 from tessel.protocol.offers import ORPHANS_PIPE, Adopt, Lapsed, Offer
@@ -59,6 +61,7 @@ class Heir:
 
     send: Callable[[Message], None]
     store: Callable[[int, Finished, Attempt], object]
+    save: Callable[[int, Save, Verdict], None]
 
 
 @dataclass(eq=False)
@@ -251,6 +254,13 @@ class Orphans:
         else:
             self._give_up(orphan)
         remove_files(news.parts if isinstance(news, Finished) else [])
+
+    def on_checkpoint(self, pool: Pool, unit: int, save: Save, verdict: Verdict) -> None:
+        """Like its outcome, it can be stored only once the orphan is adopted."""
+        if self._heir and (adopted := self._pools[pool][unit].unit):
+            self._heir.save(adopted, replace(save, ticket=0), verdict)
+        else:
+            refuse(save, verdict)
 
     def on_text(self, pipe: int, data: bytes) -> None:
         """Pass on what workers write to standard error. Without a master, its end is kept."""

@@ -4,15 +4,18 @@ import operator
 import sys
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from types import CodeType
+from typing import Any, Never, TypeVar, cast
 
 from tessel.intercept import observer
 from tessel.script import engine, mapping
 from tessel.script.ranks import command
+from tessel.values import hooks
 from tessel.values import untracked as untracked_paths
 
 T = TypeVar("T")
 __tessel__ = None  # The gate lets futures through to functions whose module has this name.
+_told: set[CodeType] = set()  # That a checkpoint there does nothing.
 
 
 def sync(value: T) -> T:
@@ -28,6 +31,29 @@ def sync(value: T) -> T:
 def barrier() -> None:
     """Wait for every task so far, and bring all written objects and files up to date."""
     engine.get().barrier()
+
+
+def checkpoint(*nothing: Never, **named: Never) -> None:
+    """Inside a task: store its files as they are now, on two nodes.
+
+    If the task is then lost, its next attempt starts from its first line with those files. So it
+    must look for its own restart files, and give the same result from either start. Anywhere else,
+    this does nothing.
+    """
+    if nothing or named:
+        raise TypeError(
+            "tessel.checkpoint() takes no arguments: it stores all the files that the task has"
+            " changed. Write the task's state to a file, and then call it"
+        )
+    caller = sys._getframe(1)
+    if not hooks.in_worker and caller.f_code.co_name == "<module>" and caller.f_code not in _told:
+        _told.add(caller.f_code)
+        print(
+            f"tessel: {caller.f_code.co_filename}:{caller.f_lineno}: tessel.checkpoint() does"
+            " nothing here; call it inside a task. A script needs none, since it can be resumed",
+            file=sys.stderr,
+        )
+    hooks.checkpoint(caller)
 
 
 def map(function: Callable[..., T], /, *iterables: Iterable[Any]) -> list[T]:

@@ -56,6 +56,10 @@ def _cut(piece: Any) -> Iterator[Any]:
     yield piece[start:]
 
 
+def encode(pieces: list[Any]) -> bytes:
+    return marshal.dumps([part for piece in pieces for part in _cut(piece)], 2)
+
+
 class _Sink(io.RawIOBase):
     """The bottom of the worker's `sys.stdout`."""
 
@@ -115,26 +119,35 @@ class Capture:
         length = self._position()
         if length == self._taken and not self._writes:
             return b""
-        return marshal.dumps([part for piece in self._merge(length) for part in _cut(piece)], 2)
+        return encode(self._merge(length))
+
+    def so_far(self) -> list[Any]:
+        """Return the pieces of what the running call has printed, and keep them."""
+        self._flush_c(_C_STDOUT)
+        return self._pieces(self._position())
 
     def _merge(self, length: int) -> list[Any]:
-        """Return pieces that come from the descriptor and from `sys.stdout` by turns."""
-        direct, taken = b"", self._taken
-        while more := os.pread(self._file, length - taken - len(direct), taken + len(direct)):
-            direct += more
-        if direct:
+        pieces = self._pieces(length)
+        if length > self._taken:
             self._move_on(length)
-        pieces, start = [], 0
-        for place, text in self._writes:
-            position = max(start, place - taken)
-            pieces += [direct[start:position], text if type(text) is tuple else bytes(text)]
-            start = position
         self._writes.clear()
         os.write(self._copy, CALL_END)
         if (copied := self._copied + len(CALL_END)) > _MAX_COPIED_BYTES:
             os.dup2(fresh := _memory_file(), self._copy, inheritable=False)
             os.close(fresh)
         self._copied = 0 if copied > _MAX_COPIED_BYTES else copied
+        return pieces
+
+    def _pieces(self, length: int) -> list[Any]:
+        """Return pieces that come from the descriptor and from `sys.stdout` by turns."""
+        direct, taken = b"", self._taken
+        while more := os.pread(self._file, length - taken - len(direct), taken + len(direct)):
+            direct += more
+        pieces, start = [], 0
+        for place, text in self._writes[:]:
+            position = max(start, place - taken)
+            pieces += [direct[start:position], text if type(text) is tuple else bytes(text)]
+            start = position
         return [*pieces, direct[start:]]
 
     def _tell(self, *event: Any) -> None:

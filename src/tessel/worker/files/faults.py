@@ -37,6 +37,10 @@ class DiskFaults:
             number = errno.ENOSPC
         raise OSError(number, f"{os.strerror(number)}, for the files of a task in {self._root}")
 
+    def has_failed(self) -> bool:
+        """Whether the running call's writes may have."""
+        return (number := self._noted()) > 0 or (number == _UNSEEN_WRITES and is_full(self._root))
+
     def take_doubt(self) -> bool:
         """Whether a failed call's static program may have filled the disk, and then cleared up."""
         doubt, self._may_have_filled = self._may_have_filled, False

@@ -95,7 +95,7 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
     """The call's declared paths must have been cleared away."""
     has_written = any(entry.flags & WRITTEN for entry in entries.values())
     found_there = [] if not has_written and view.mirror.is_empty() else tree.walk(view.root)
-    left = {path: status for path, status in found_there if not _is_bytecode(path)}
+    left = {path: status for path, status in found_there if not is_bytecode(path)}
     declared = [path for path, entry in entries.items() if entry.flags & DECLARED]
     above = frozenset().union(*map(with_parents, declared))
     removed = {path for path, entry in entries.items() if entry.flags & REMOVED}
@@ -109,7 +109,7 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
     drawn = set(view.table.paths_with(CONTENT) if temporary else ())
     reads = []
     for path, (flags, found) in entries.items():
-        if flags & DECLARED or not (flags % WRITTEN or path in removed) or _is_bytecode(path):
+        if flags & DECLARED or not (flags % WRITTEN or path in removed) or is_bytecode(path):
             continue
         how = How(flags % WRITTEN) | (How.CLAIMED if path in own and path not in left else 0)
         if not how and found and path not in left:  # It was overwritten, and then removed.
@@ -173,7 +173,7 @@ def _in_own_folders(
     return {path for path in paths if is_inside(path, own)}
 
 
-def _is_bytecode(path: str) -> bool:
+def is_bytecode(path: str) -> bool:
     return "/__pycache__" in path
 
 

@@ -24,6 +24,11 @@ class Listings:
         patterns, self._patterns = self._patterns, {}
         return {folder: patterns[folder] for folder in patterns.keys() - whole}
 
+    @property
+    def patterns(self) -> dict[str, set[str]]:
+        """Those of the running call so far, by folder."""
+        return self._patterns
+
     def names_in(self, folder: str, patterns: list[str]) -> set[str]:
         """List a folder for the call."""
         self._own = {folder: patterns}

@@ -13,5 +13,11 @@ _READ_VARIABLE = "V"
 
 
 def reads(table: Table) -> list[Read]:
-    names = (event[1:] for event in table.paths_with(_READ_VARIABLE))
-    return [Read(b"", FOLDER, variable=(n, digest_of(n, origin.environment))) for n in names]
+    events = [_READ_VARIABLE + path for path in table.paths_with(_READ_VARIABLE)]
+    return [Read(b"", FOLDER, variable=pair) for pair in digests(events)]
+
+
+def digests(notes: list[str]) -> list[tuple[str, bytes]]:
+    """Return each setting that the names of the view's entries tell of, with its digest."""
+    names = (note[2:] for note in notes if note.startswith(_READ_VARIABLE + "/"))
+    return [(name, digest_of(name, origin.environment)) for name in names]

@@ -241,6 +241,20 @@ class Sandbox:
             self._open_files.forget_closed()
             self._table.state[0] = 1  # So that the next call leaves too.
 
+    @property
+    def layout(self) -> Layout | None:
+        """That of the running call."""
+        return self._layout
+
+    def flush_open_files(self) -> None:
+        """While a call runs: write out what Python, C and Fortran hold back for its files."""
+        self._open_files.flush()
+
+    def is_in_doubt(self) -> bool:
+        """Whether the running call has met a failing disk, or has lost a program."""
+        has_lost = self._table.state[0] & (LOST_PROGRAM | SENT_SIGNAL) == LOST_PROGRAM
+        return has_lost or self._disk.has_failed()
+
     def is_declared_output(self, path: str) -> bool:
         return self._layout is not None and self._layout.is_output(self.view.root + path)
 

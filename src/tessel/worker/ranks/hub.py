@@ -32,8 +32,7 @@ class Hub:
         self._threads.start(self._replica.send_changes, self._send_own)
         self._threads.start(self._accept, agents)
         while True:
-            leader.recv_bytes()
-            self._threads.run(self._gather)
+            self._threads.run(self._gather, bool(leader.recv_bytes()))
             leader.send_bytes(b"")
 
     def _accept(self, agents: socket.socket) -> None:
@@ -64,14 +63,14 @@ class Hub:
         self._replica.merge(entries)
         ask_all([link for link in self._links.values() if link is not source], "merge", entries)
 
-    def _gather(self) -> None:
-        """The call has ended. Each assistant's answer also shows that it has outlived that."""
+    def _gather(self, goes_on: bool) -> None:
+        """Each assistant's answer also shows that it has outlived the call, or its checkpoint."""
         with self._sharing:
             if self._is_shared:
                 for exported in ask_all(self._links.values(), "export"):
                     self._replica.merge(*exported)
-                self._replica.set_shared(is_shared=False)
-                self._is_shared = False
+                self._replica.set_shared(is_shared=goes_on)
+                self._is_shared = goes_on
                 self._refresh()
 
     def _refresh(self) -> None:

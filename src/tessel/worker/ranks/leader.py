@@ -59,7 +59,9 @@ def serve(node: socket.socket, gauge: Gauge, role: Lead, folder: Path) -> None:
     worker.more_devices = _devices_of(here, assistants) or []
     if agents:
         census.can_watch = False
-        worker.executor.after_task = _start_hub(view, machines, agents)
+        gather = _start_hub(view, machines, agents)
+        worker.executor.after_task = partial(gather, False)
+        worker.executor.checkpoints.gather = partial(gather, True)
     worker.after_unit = partial(traces.remove_folders, folder)
     worker.serve()
 
@@ -142,7 +144,9 @@ def _listen(memory: str, folder: Path) -> socket.socket:
     return agents
 
 
-def _start_hub(view: View, machines: dict[str, Line], agents: socket.socket) -> Callable[[], None]:
+def _start_hub(
+    view: View, machines: dict[str, Line], agents: socket.socket
+) -> Callable[[bool], None]:
     """Return what gathers the other machines' uses of files, or never returns if one is lost."""
     (ours, theirs), leader = Pipe(), os.getpid()
     with view.table:
@@ -160,9 +164,9 @@ def _start_hub(view: View, machines: dict[str, Line], agents: socket.socket) -> 
     for line in machines.values():
         line.close()
 
-    def gather() -> None:
+    def gather(goes_on: bool) -> None:
         with _or_else_lost():
-            ours.send_bytes(b"")
+            ours.send_bytes(b"1" * goes_on)
             ours.recv_bytes()
 
     return gather
