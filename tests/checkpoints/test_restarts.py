@@ -28,6 +28,13 @@ def model(folder: ReadWriteDir, forcing: ReadFile):
 os.mkdir("run")
 print(sync(model("run", "forcing")))
 """
+EARLIER = """
+@task
+def earlier():
+    stall("earlier")
+    write("undeclared", 100)
+earlier()
+"""
 
 
 def model(options="", more="", forcing="1", undeclared="2"):
@@ -128,20 +135,25 @@ def test_a_resume_takes_it_only_if_the_task_would_read_the_same(study, change, f
 
 def test_what_was_read_before_the_checkpoint_is_checked_as_the_call_retires(study, own_cluster):
     """The second attempt never opens the file, which the earlier task has yet to write."""
-    source = """
+    expected = study.write(
+        EARLIER
+        + """
 @task
-def earlier():
-    stall("earlier")
-    write("undeclared", 100)
-earlier()
+def model():
+    if not os.path.exists("year"):
+        write("total", number_in("undeclared"))
+    for year in years(number_in("year")):
+        write("year", year + 1)
+    stall("end")
+    return number_in("total")
+print(sync(model()))
 """
-    files = model(more="year == 5 and stall('second')")
-    expected = study.write(files | {"script.py": source + files["script.py"]})
+    )
     with study.start(own_cluster.runner) as running:
         study.await_stall(running, "earlier")
         study.kill_worker(running)
-        study.await_stall(running, "second")
-        study.let_go("second")
+        study.await_stall(running, "end")
+        study.let_go("end")
         study.let_go("earlier")
         actual = running.finish()
     assert_same(expected, actual)
@@ -150,11 +162,9 @@ earlier()
 
 def test_an_input_that_is_made_again_otherwise_voids_it(study, own_cluster):
     """The producer is taken back for a stale read, so the fingerprints stay as they were."""
-    expected = study.write("""
-@task
-def earlier():
-    stall("earlier")
-    write("undeclared", 100)
+    expected = study.write(
+        EARLIER
+        + """
 @task
 def prepare():
     return number_in("undeclared")
@@ -165,9 +175,9 @@ def model(total):
     for year in years(number_in("year")):
         write("year", year + 1)
     return number_in("total")
-earlier()
 print(sync(model(prepare())))
-""")
+"""
+    )
     with study.start(own_cluster.runner) as running:
         study.await_stall(running, "earlier")
         study.await_stall(running)
@@ -199,3 +209,37 @@ member({str(tmp_path / "model")!r}, "run")
 def test_line_by_line_it_does_nothing(study):
     expected = study.write(model())
     assert_same(expected, CHECK.run(study.folder))
+
+
+def test_a_call_that_is_run_ahead_leaves_one_too(study, own_cluster):
+    """Such an attempt cannot use the test's marks, so it names its process in a private file."""
+    expected = study.write("""
+@task
+def model(member):
+    if member == 0:
+        stall()
+        return 0
+    print("starts at", first := number_in("year"), file=sys.stderr)
+    for year in range(first, 6):
+        write("year", year + 1)
+        tessel.checkpoint()
+        if (first, year) == (0, 2) and "MARKS" in os.environ:
+            write(f"ahead-{os.getpid()}", "")
+            time.sleep(1000)
+    return 1
+for member in range(2):
+    print(sync(model(member)))
+""")
+    with study.start(own_cluster.runner) as running:
+        nodes = [Path(node["data_dir"]) for node in own_cluster.status()["nodes"]]
+
+        def marks():
+            return [path for node in nodes for path in node.rglob("ahead-*")]
+
+        running.wait_for(marks, "the attempt's checkpoint")
+        os.kill(int(marks()[0].name.removeprefix("ahead-")), signal.SIGKILL)
+        study.await_stall(running)
+        study.let_go()
+        actual = running.finish()
+    assert_same(expected, actual)
+    assert starts(actual) == [3]
