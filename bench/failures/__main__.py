@@ -1,6 +1,6 @@
 """What a failure costs: one job on a fresh cluster of processes, each a machine of its own.
 
-    python -m bench.failures death slow slow-steps slow-tours quarter script [--python OTHER]
+    python -m bench.failures death slow slow-steps slow-tours quarter script late-saved [--python OTHER]
 
 The job checks its own answer. Its time runs from the end of a warm-up to its last result.
 """
@@ -24,7 +24,6 @@ import psutil
 from bench.clusters import BenchmarkFailed, live_nodes
 from tessel.core.hosts import ring_rank
 
-STUDY = str(Path(__file__).with_name("study.py"))
 Process = subprocess.Popen[str]
 
 
@@ -37,6 +36,7 @@ class Case:
     fault_at: float = 0.0
     deaths: int = 0  #: Their disks go too. With none, the fault kills the script and its master.
     are_replaced: bool = False
+    script: str = "study.py"
 
 
 CASES = {
@@ -46,6 +46,10 @@ CASES = {
     "slow-tours": Case("256 10 2 0.3", slots=16, slow=1),
     "quarter": Case("256 12 2 0.5 files", nodes=16, fault_at=50, deaths=4, are_replaced=True),
     "script": Case("32 1 30 0", fault_at=24),
+    "late": Case("32 30 30", fault_at=24, deaths=1, script="long_wave.py"),
+    "late-saved": Case("32 30 30 saves", fault_at=24, deaths=1, script="long_wave.py"),
+    "saved": Case("32 30 30 saves", script="long_wave.py"),
+    "late-narrow": Case("4 30 30 saves", 4, 1, fault_at=24, deaths=1, script="long_wave.py"),
 }
 
 
@@ -71,7 +75,8 @@ class Rig:
 
     def play(self) -> str:
         case, began, wall, least = self._case, 0.0, 0.0, 0.0
-        words = "run", "--quiet", STUDY, *case.study.split(), *["burn"] * self._options.burn
+        study = str(Path(__file__).with_name(case.script))
+        words = "run", "--quiet", study, *case.study.split(), *["burn"] * self._options.burn
         for _ in range(1 + bool(case.fault_at and not case.deaths)):
             script = self._tessel(*words, errors=subprocess.PIPE)
             for line in script.stderr or ():

@@ -205,6 +205,14 @@ class Checker:
                 is_there = any(self._has(drive, self.live[each]) for drive in steady)
                 if not (is_there or master.copies.holders(each)):
                     self.awaited.add(self.live[each])
+        # A caretaker may have put the last copy on a node whose silent death the master has missed.
+        hosts, lost = master.copies.hosts, set(master.lineage._replaced.values())
+        renewed = [
+            n for n in nodes if n.name in hosts and hosts[n.name].member.address != n.member.address
+        ]
+        for extent in filter(None, map(self.live.get, lost if renewed else ())):
+            if self.copies(extent) == sum(self._has(node.drive, extent) for node in renewed) > 0:
+                self.awaited.add(extent)
 
     def _recorded(self, unit):
         for number, extent in enumerate(unit.extents, unit.first_extent):

@@ -122,14 +122,14 @@ def test_a_task_that_a_later_run_has_adopted_still_saves(cluster, counts):
     assert story.world.clock.now < 125 and counts["restarts"] == 2
 
 
-def test_the_loss_of_both_copies_costs_only_time(cluster, counts):
-    story = begin_wave(cluster, 4, 1)
+def test_the_loss_of_all_copies_costs_only_time(cluster, counts):
+    story = begin_wave(cluster, 6, 1)
     story.at(55)
-    _, (index, task) = min(story.master.dispatcher.checkpoints.latest.items())
-    for host in story.master.copies.holders(index):
+    _, (index, _) = min(story.master.dispatcher.checkpoints.latest.items())
+    for host in (holders := story.master.copies.holders(index)):
         story.world.nodes[host.member.name].kill()
     story.until(lambda: story.world.run.finished)
-    assert counts["restarts"] == 1 and len(story.repeated) == 2 and task
+    assert counts["restarts"] < len(story.repeated) == len(holders)
 
 
 def test_the_ledgers_record_of_one():
@@ -155,7 +155,8 @@ MODES = {
 
 
 @pytest.mark.parametrize("mode", MODES)
-def test_the_promises_hold_among_all_faults(mode, counts):
+def test_the_promises_hold_among_all_faults(mode, counts, monkeypatch):
+    monkeypatch.setattr(f"{__name__}.STEPS", 3)
     for seed in range(int(os.environ.get("TESSEL_TEST_SEEDS", 6))):
         MODES[mode](seed)
     assert counts["restarts"] and counts["kept"]

@@ -29,13 +29,13 @@ from tessel.protocol.work import Body, Call, Kind, Part
 from tessel.store.parts import make_part, remove_files
 from tessel.trees import sights
 from tessel.values import errors, hooks, origin, variants
-from tessel.values.catalog import catalog
 from tessel.values.uses import encode
 from tessel.worker import output
 from tessel.worker.checkpoints import files, findings
 from tessel.worker.checkpoints.files import Refusal
 from tessel.worker.checkpoints.printed import Printed
 from tessel.worker.files.sandbox import Sandbox
+from tessel.worker.nested.entrances import Entrance
 from tessel.worker.storage import Inputs, NodeFault
 
 #: An index ends with this. It holds the view's flags, so a change to those needs a new one too.
@@ -229,12 +229,11 @@ def _describe(line: str, problem: str) -> str:
 
 
 def _is_in_inner_task(caller: FrameType) -> bool:
-    bodies = map(catalog.objects.get, variants.task_bodies)
-    tasks = {*variants.task_code, *(body.running for body in bodies if body)}
+    """Only the call's own function is called by one of Tessel's."""
     return any(
         frame.f_back and not str(frame.f_back.f_globals.get("__name__")).startswith(_PACKAGE)
         for frame, _ in walk_stack(caller)
-        if frame.f_code in tasks
+        if frame.f_code in variants.task_code or Entrance in map(type, frame.f_code.co_consts)
     )
 
 

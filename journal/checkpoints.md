@@ -1,0 +1,56 @@
+# Checkpoints
+
+## The problem
+
+A wave of 20-minute tasks on 800 nodes meets about seven deaths. Each threw away the model's own restart files, since a task's files
+are private until it ends. So the wave took up to twice as long, however little was left. The only way out was `tessel.untracked`, which
+needs a shared file system and gives up every promise.
+
+## Who decides that a checkpoint fits
+
+| Option | Verdict |
+| --- | --- |
+| The master, by dropping it whenever its call is taken back, its inputs are made again, or its attempt is declined | Each of take-backs, lineage, twins, scouts, orphans and resumes would need a rule, and one that is missed gives a wrong answer. |
+| A key of the fingerprint and the checksums of all that the call is given | Sound, but a call is given earlier tasks' undeclared writes only until those retire. A long task would nearly always be given other things the second time. |
+| **The worker that is given it** | Chosen. It compares code, arguments, the inputs' checksums, any start state and old files, and then each undeclared path that was read, by content. The master's fingerprint is only a guess. |
+
+So a scout's attempt, a twin and a later run all use checkpoints with no rule of their own.
+
+## How an attempt goes on
+
+| Option | Verdict |
+| --- | --- |
+| Make the changes again through the view, as if the task did | Not built. It is simple, but the view would note other things than the task did. A file that Fortran has opened over an old one would count as emptied, and the check on what it left uncovered would be lost. |
+| Store the `Uses` of the first attempt, and add them to the second's | Not built. Making those clears the declared paths away, and has effects on the worker. |
+| **Put the tree's changes back with the view paused, and merge the view's table** | Chosen. Tasks on several nodes already merge tables. The result looks like one long attempt, so no later step knows of checkpoints. |
+
+Three details took thought. Files that were written get new times in their old order, since models pick the newest restart file. What `tempfile` named is left out,
+since nothing would ever remove it. A large file is hashed even if its status is unchanged, since a write to a mapping may leave no sign.
+
+## What is printed
+
+The rule for users is the same result from either start. A task that keeps to it in its output prints everything again, so adding the earlier text would double it.
+But most models print a heading and a line a year, and without the earlier text those years would be missing. So nothing is added if the new text begins with all of the old.
+Otherwise the old comes first, and the new loses the opening lines that repeat, but for those that each step begins with. Steps whose lines are all equal cannot be told apart
+from a task that prints everything again. Noting when the task first looks at a restored file would not settle that either: a heading may come after the look.
+
+## Storing it
+
+It is a unit with no tasks, so copies, repair, the ledger's rule on departures, caretakers and the account of room came free. Its index has the files' extents as *bases*,
+as a recipe does, so a model that keeps a history a year sends each once.
+
+The call waits until the ledger has it. Returning at once would save that wait, but a user could not know what is safe, and checkpoints could pile up behind a slow link.
+The worker watches a file for the answer, since lanes read its channel too. It goes on after 30 s, or at once if the master is lost.
+
+A call whose input was made in its own unit, and never stored, has no checksum to be compared by. It gets no checkpoint. If it is long, its function is fused no more.
+
+## Numbers
+
+NUMBERS
+
+## What is left
+
+- A large file that changes in part is sent whole. Recipes could send only its blocks.
+- The first attempt's reads of environment variables and of library state are not carried on.
+- The simulator drew a case that has nothing to do with checkpoints. A caretaker put the last copy of a value on a node that had died silently and come back, and the woken master,
+  which still took the old process for alive, made the value again. The checker now allows just that.
