@@ -1,6 +1,6 @@
 """What a failure costs: one job on a fresh cluster of processes, each a machine of its own.
 
-    python -m bench.failures death slow slow-steps slow-tours quarter script late-saved [--python OTHER]
+    python -m bench.failures death slow slow-steps slow-tours quarter script late [--python OTHER]
 
 The job checks its own answer. Its time runs from the end of a warm-up to its last result.
 """

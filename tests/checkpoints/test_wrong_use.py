@@ -1,4 +1,4 @@
-"""Line by line `tessel.checkpoint()` does nothing, so a call that can store nothing only says so."""
+"""Line by line a checkpoint does nothing, so one that can store nothing only says so."""
 
 import pytest
 
