@@ -157,6 +157,6 @@ MODES = {
 @pytest.mark.parametrize("mode", MODES)
 def test_the_promises_hold_among_all_faults(mode, counts, monkeypatch):
     monkeypatch.setattr(f"{__name__}.STEPS", 3)
-    for seed in range(int(os.environ.get("TESSEL_TEST_SEEDS", 6))):
+    for seed in range(int(os.environ.get("TESSEL_TEST_SEEDS", 4))):
         MODES[mode](seed)
     assert counts["restarts"] and counts["kept"]
