@@ -46,7 +46,7 @@ A call whose input was made in its own unit, and never stored, has no checksum t
 
 ## Numbers
 
-NUMBERS
+See [what a failure costs](../docs/failures.md#what-a-failure-costs).
 
 ## What is left
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from tessel.intercept.preload import loaded
 from tests.checkpoints.conftest import starts
 from tests.support.cases import read_table
 from tests.support.clusters import running_cluster
@@ -211,6 +212,9 @@ def test_line_by_line_it_does_nothing(study):
     assert_same(expected, CHECK.run(study.folder))
 
 
+@pytest.mark.skipif(
+    loaded().tessel_jail_landlock_version() < 3, reason="the kernel has no Landlock"
+)
 def test_a_call_that_is_run_ahead_leaves_one_too(study, own_cluster):
     """Such an attempt cannot use the test's marks, so it names its process in a private file."""
     expected = study.write("""
