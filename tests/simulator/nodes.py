@@ -99,6 +99,10 @@ class Workers:
         """For tests to choose: whether it has an outside effect, halfway through."""
         return False
 
+    def spend(self, unit, seconds, call, body, inputs, read):
+        """For tests to replace: pass a call's time."""
+        yield seconds
+
     def on_effect(self, call):
         """For tests to watch."""
 
@@ -228,7 +232,10 @@ class Workers:
                     return Returned(unit, Cause.KILLED, "met its fence", was_fenced=True)
                 self._exposed.add(unit)
                 self.on_effect(call)
-            yield left
+            try:
+                yield from self.spend(unit, left, sent, body, inputs, read)
+            except CorruptInput as error:
+                return Corrupt(error.extent)
             if call.crashes:
                 return Returned(unit, Cause.CRASHED, "crashed")
             seconds.append(spent)
