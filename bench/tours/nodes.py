@@ -40,8 +40,7 @@ _decode = msgspec.msgpack.Decoder(Body).decode
 
 
 def _report(is_replacing):
-    fates, left = marshal.dumps(({}, [b"history.bin"]), 2), (3, _LOG_SECONDS, _SWEPT_LOG_SECONDS = 36e-6, 12e-6  # As real workers take, for 2 kB.
-_MODE, _FIELD_BYTES)
+    fates, left = marshal.dumps(({}, [b"history.bin"]), 2), (3, _MODE, _FIELD_BYTES)
     report = TaskReport(files=marshal.dumps([("fates", fates), ("left", left)], 2))
     if is_replacing:
         report.uses = Uses()
@@ -176,17 +175,16 @@ class Node:
         for call in body.calls:
             name = self._kinds[call.kind]
             seconds, outputs = _call(name, call, [values.get(each) for each in call.inputs])
-            is_swept = getattr(body, "is_sweep", False)
             if name == "tessel.replay":
-                seconds = len(call.inputs) * (_SWEPT_LOG_SECONDS if is_swept else _LOG_SECONDS)
+                seconds = len(call.inputs) * (_SWEPT_LOG_SECONDS if body.is_sweep else _LOG_SECONDS)
             values.update(outputs)
             made.append((name, outputs, seconds))
             elapsed += seconds + _HANDLING_SECONDS * (name != "tessel.replay")
-            if elapsed > body.seconds and not is_swept:
+            if elapsed > body.seconds and not body.is_sweep:
                 break
         unstored = set(body.unstored).difference(*(call.inputs for call in body.calls[len(made) :]))
         end, handed = partial(self._end, run, unstored), 0
-        if elapsed > body.seconds and len(body.calls) > 1 and not is_swept:
+        if elapsed > body.seconds and len(body.calls) > 1 and not body.is_sweep:
             handed = body.separable(len(made) - 1)
             fleet.later(body.seconds, partial(end, made[:handed], len(made) - handed))
         fleet.later(elapsed, partial(end, made[handed:], 0))
