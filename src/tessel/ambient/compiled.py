@@ -27,7 +27,8 @@ _STARTS_THREAD = re.compile("pthread_create|_M_start_thread")
 _OF_RUNTIMES = "_gfortran_st_open", "GOMP_parallel", "__cxa_throw"
 _C_LIBRARY = os.fsdecode(loader.Entry.from_address(ctypes.PyDLL("libc.so.6")._handle).path)
 _SYSTEM = (
-    *("/usr/lib", "/lib", f"{sys.base_prefix}/lib/", f"{sys.prefix}/lib/"),
+    *("/usr/lib", "/lib"),
+    *(os.path.realpath(f"{prefix}/lib") + "/" for prefix in (sys.base_prefix, sys.prefix)),
     os.path.dirname(os.path.realpath(_C_LIBRARY)) + "/",  # Nix and some sites keep it elsewhere.
 )
 
