@@ -111,9 +111,6 @@ async def watch(script, fleet, machines, options, most_steps=math.inf):
         if fleet.now > began + options.blackout_at and not fleet.counts["blackouts"]:
             fleet.counts["blackouts"] += 1
             time.sleep(BLACKOUT_SECONDS)
-        if fleet.holds_first_member and fleet.busy <= 2 and fleet.now > fleet.last_step_at + 3 > 3:
-            fleet.holds_first_member = False
-            print(f"The first member ends. master_cpu_s={seconds:.1f}", flush=True)
         if not fleet.full_at:
             fleet.counts["master_cpu_until_full_s"] = round(seconds, 1)
         if fleet.now > died_at + options.death_every:
@@ -154,7 +151,6 @@ async def measure(folder, options):
     asyncio.get_running_loop().set_exception_handler(on_fault)
     fleet, size = RealTimeFleet(options.nodes * options.slots), (options.members, options.years)
     machines = await start_machines(fleet, Cluster(folder / "cluster"), options)
-    fleet.holds_first_member = options.late_first
     for machine in machines[: options.sick]:
         machine.health = 1 / 6
     words = "run", "--quiet", "--cluster", folder / "cluster", STUDY, *size
@@ -188,7 +184,6 @@ async def measure(folder, options):
         "last_step_s": fleet.last_step_at - began,
         "wall_s": seconds,
         "end_s": began + seconds - fleet.last_step_at,
-        "master_cpu_s": master_seconds,
         "ideal_s": ideal,
         "share_of_achievable_pct": 100 * ideal / seconds,
         "master_us_a_call": 1e6 * master_seconds / (options.members * (2 * options.years + 2)),
@@ -208,7 +203,6 @@ def main():
     parser.add_argument("--sick", type=int, default=0, help="nodes that use a sixth of their slots")
     add = parser.add_argument
     add("--blackout-at", type=float, default=math.inf, metavar="S", help="stop all nodes for 12 s")
-    add("--late-first", action="store_true", help="the first member ends after all others")
     parser.add_argument("--kill-at", type=float, help="resume after this share of the steps")
     parser.add_argument("--port", type=int, default=23_000, help="the first of the head's three")
     options = parser.parse_args()

@@ -82,7 +82,6 @@ class Fleet:
         self.store, self.counts = {}, Counter()
         self.slots, self.busy = slots, 0
         self.full_at = self.last_step_at = 0.0
-        self.holds_first_member = False
 
 
 class Node:
@@ -192,9 +191,6 @@ class Node:
     def _end(self, run, unstored, made, continuing):
         fleet = self._fleet
         if self._running.get(run.unit) is not run:
-            return
-        if fleet.holds_first_member and any(n == "add" and min(o) < 75 for n, o, _ in made):
-            fleet.later(0.05, partial(self._end, run, unstored, made, continuing))
             return
         stored, parts, small, reports, written = [], [], bytearray(), [], {}
         for name, outputs, _ in made:

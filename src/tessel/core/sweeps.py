@@ -28,7 +28,7 @@ from tessel.protocol.nodes import spare_cores
 from tessel.protocol.work import REPLAY, REPLAY_EACH, Lane
 
 _SECONDS = 2.0  # That a sweep should take. It frees nothing until it ends, and a fault voids it.
-_FIRST_BYTES_A_HOST, _MOST_REPLAYS = 2**30, 512
+_FIRST_BYTES_A_HOST, _MOST_REPLAYS = 2**31, 512
 _ENOUGH_LANES = 32  # With fewer hosts, each has several.
 _LEAST_SMALL, _MOST_SMALL = 16, 256  # Replays in a unit, if their logs are small.
 _PATIENCE_SECONDS, _SLOWEST_BYTES_A_SECOND = 10.0, 50e6
