@@ -34,6 +34,9 @@ An earlier run of a third of the cases had found two more:
 | Three cases logged a warning twice | To find the loops, the script parsed its own file inside `catch_warnings`. That makes Python forget what it has shown. The first prototype met the same trap in its fork. |
 | A server got messages from calls that were never made | Their worker had [a connection from an earlier call](what-an-attempt-may-trust.md). |
 
+As the default changed, all three forcings ran again on `195a96fc`, and one of 6,573 differed. A scout had set a file's extended attribute, and gave an attempt
+its copy, which has none. An attempt that asks a private file for a `user.` attribute now ends, and its call runs as usual.
+
 ## Other runs
 
 | What | Code | Result |

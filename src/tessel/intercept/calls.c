@@ -224,9 +224,11 @@ HOOK(long, pathconf, (const char *path, int name), LOOK(AT_FDCWD, FOLLOW),
 HOOK(int, inotify_add_watch, (int watcher, const char *path, uint32_t mask), LOOK(AT_FDCWD, FOLLOW),
      KERNEL(inotify_add_watch, watcher, place.path, mask))
 HOOK(ssize_t, getxattr, (const char *path, const char *name, void *value, size_t size),
-     LOOK(AT_FDCWD, FOLLOW), KERNEL(getxattr, place.path, name, value, size))
+     LOOK(AT_FDCWD, FOLLOW),
+     (check_speculative_label(&place, name), KERNEL(getxattr, place.path, name, value, size)))
 HOOK(ssize_t, lgetxattr, (const char *path, const char *name, void *value, size_t size),
-     LOOK(AT_FDCWD, NO_FOLLOW), KERNEL(lgetxattr, place.path, name, value, size))
+     LOOK(AT_FDCWD, NO_FOLLOW),
+     (check_speculative_label(&place, name), KERNEL(lgetxattr, place.path, name, value, size)))
 HOOK(ssize_t, listxattr, (const char *path, char *names, size_t size), LOOK(AT_FDCWD, FOLLOW),
      KERNEL(listxattr, place.path, names, size))
 HOOK(ssize_t, llistxattr, (const char *path, char *names, size_t size), LOOK(AT_FDCWD, NO_FOLLOW),

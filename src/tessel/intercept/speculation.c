@@ -31,6 +31,12 @@ void check_speculative_attributes(const Place *place) {
         end_if_speculative();
 }
 
+/* Before a read of an extended attribute. A file that a scout has given has none of the user's. */
+void check_speculative_label(const Place *place, const char *name) {
+    if (is_speculative() && place->side == PRIVATE && name && !strncmp(name, "user.", 5))
+        end_if_speculative();
+}
+
 /* Before a lock, or a change of attributes, through a descriptor. */
 void check_speculative_descriptor(int descriptor) {
     char path[PATH_MAX];
