@@ -63,9 +63,13 @@ PUBLISHING = """
     def save(path: tessel.WriteFile, text):
         Path(path).write_text(text)
 
+    flag = tessel.untracked("../paused")
+
     def build_and_pause(*arguments, build=disk.build):
         build(*arguments)
-        Path(tessel.untracked("../paused")).touch()
+        # This may be the thread that shows files. `touch` would ask for the lock that `sync` holds.
+        if not os.access(flag, os.F_OK):
+            os.mknod(flag)
         while not os.access("../wake", os.F_OK):
             time.sleep(0.02)
 
