@@ -358,7 +358,7 @@ class Spine(_Scout):
         self._link.leave_calls()
         runtime = self._forker.runtime
         paths = runtime.files.forget_paths(turn.began[0])
-        # The disk has the first half of the turn that it was forked in, which the rest may clear up.
+        # The disk has the start of the turn that it was forked in, which the rest may clear up.
         if turn not in self._inherited:
             self._forker.roll_back_files(turn.began[1])
         for path in paths:
