@@ -2,7 +2,7 @@
 
 import pytest
 
-from tessel.core import outlook
+from tessel.core import outlook, units
 from tessel.core.units import Planner
 from tests.simulator.calm import CORES, LIFTED, NODES, READER, STEP, Script, members, play
 
@@ -67,3 +67,15 @@ def test_readers_of_a_lifted_value_spread_over_the_cores():
     for _ in range(SLOTS):
         script.call(READER, 1.0, value, keep=value)
     assert play(script)[0] < 1.8
+
+
+@pytest.mark.parametrize(("size", "is_batched"), [(20, False), (5000, True)])
+def test_short_tasks_that_store_files_share_units_on_wide_nodes(
+    plans, monkeypatch, size, is_batched
+):
+    monkeypatch.setattr(units, "_WIDE_CORES", CORES)
+    script, count = Script(), 40 * SLOTS
+    held = [script.call(STEP, 0.012, sizes=(size,))[0] for _ in range(count)]
+    script.steps += [("drop", version) for version in held]
+    assert script.work / SLOTS / play(script)[0] > 0.7
+    assert (len(plans) < count / 2) == is_batched
