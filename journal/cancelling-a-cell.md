@@ -33,6 +33,7 @@ Random programs of operations on paths ran as cells, with a failure or an interr
 
 - IPython looks for source files as it formats a traceback. That waited for the cell's tasks, so a third of the interrupts hung before anything was cancelled.
 - A path whose last writer never ran fell back to an earlier version, but under its first writer's ticket. So a later call's file passed for one from before the cut.
+- In about one cell of thirty, a later line's file stayed. IPython's history thread wrote between a call's mark and its submission, found no call to go back to, and cleared the mark. A script's own thread could do the same.
 - That fell back one version at a time. With 400 members of 40 steps on 16 slots, an interrupt took 33 to 39 s. It now takes 1.2 to 2.0 s, on 128 slots too, and once with a node killed just before.
 
 ## What remains

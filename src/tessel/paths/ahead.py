@@ -77,6 +77,7 @@ class Ahead:
         self._latest: _Ending | None = None
         self._went_on = 0  # The ticket of the last call that was made in no handler or clean-up.
         self._last_call = 0, 0  # Its ticket and its line, if any file was open.
+        self._marked = 0  # The last call's ticket, from just before it is submitted.
         self._is_past = False  # See `go_past`.
         self._cell_has_calls = self._has_overtaken = False
         self._open_at_call: dict[Handle, tuple[int, ...]] = {}  # At the cell's first call with it.
@@ -100,8 +101,12 @@ class Ahead:
         if path:
             deeds.note_change(self._link, path)
         self._held.has_changed = bool(self._held.open)
-        if self._released >= self._link.next_ticket:
+        if self.is_shells(path):
+            return
+        if self._released >= self._link.next_ticket > (marked := self._marked):
             self._run.mark(0)  # Until the next call, there is nothing to go back to.
+            if self._marked != marked:  # Another thread has just begun one.
+                self._run.mark(2 * self._marked)
         elif self._has_marks:
             self._note_tidying(self._cleanups.calls_served(sys._getframe()), path)
             for ending in filter(None, (self._latest, self._ended)):
@@ -148,6 +153,7 @@ class Ahead:
         if self._tidying:
             self._note_tidying([], "")
         if self._has_marks:
+            self._marked = ticket
             self._run.mark(2 * ticket)
 
     def saw_raise(self, ticket: int) -> None:
