@@ -314,3 +314,14 @@ def test_a_light_task_that_many_members_read_waits_for_no_step():
     with touring() as tally:
         assert play(script)[0] < 5.5
     assert tally["toured"]
+
+
+def test_early_members_with_few_steps_left_do_not_wait_for_all_fresh_ones(story):
+    """A sum's logs would all wait for them."""
+    story.begin(200, 12)
+    story.at(165)
+    story.world.nodes["1"].kill()
+    story.world.start_node("1")
+    story.at(500)
+    assert all(story.starts[12 * member] for member in range(1, 30))
+    assert not story.starts[12 * 199 + 1]
