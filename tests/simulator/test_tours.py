@@ -316,8 +316,9 @@ def test_a_light_task_that_many_members_read_waits_for_no_step():
     assert tally["toured"]
 
 
-def test_early_members_with_few_steps_left_do_not_wait_for_all_fresh_ones(story):
-    """A sum's logs would all wait for them."""
+def test_early_members_with_few_steps_left_do_not_wait_for_all_fresh_ones(story, monkeypatch):
+    """A sum's logs would all wait for them. Behind its replays, the script hurries none."""
+    monkeypatch.setattr("tessel.core.tours._MOST_ANCESTORS", 0)
     story.begin(200, 12)
     story.at(165)
     story.world.nodes["1"].kill()
