@@ -25,3 +25,10 @@ These are single runs of 40 s of work. So short a job is mostly its start and it
 Where no chain waits for a core, all that is lost delays the end, so a chain is then deferred only for 2 s for each MB.
 
 **A wrong guess.** I first took the stored histories for a fault of the deferral. Counting them by member showed that they all came from the first deal.
+
+## What 58 machines then showed
+
+In its first minute the 2 TB job sent 1.6 GB/s, where its logs are 0.9. A dump of each tour as it was dealt showed that the summed histories had a reference left. A scratch file's
+[loan](bounds-in-bytes.md) was taken up only once every function that uses it had run, and the sum first runs in year 6. By then 3,700 members can have been dealt. The small trials hid it, since they began to tour late.
+
+Dealing fewer chains until then would spoil the turns of a job of two waves. Instead, a function that adds to a large sum is presumed to keep its paths to itself. If it does not, the loans are returned, as for any function that names a path only sometimes.

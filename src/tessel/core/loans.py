@@ -4,6 +4,9 @@ The script learns that in program order, long after the file's last reader may h
 *lends* its reference meanwhile, and the file can be freed, or never stored. A loan is taken up only
 if the functions that use the file have been seen to keep their paths to themselves. If one does not
 after all, its loans are returned, and a unit that has not stored such a file runs again.
+
+A function that adds to a large sum is presumed to keep them. It may first run at a member's end, by
+when thousands of members would have been told to store its input.
 """
 
 from collections import defaultdict
@@ -11,7 +14,7 @@ from collections import defaultdict
 from tessel.core.columns import gather
 from tessel.core.graph import Graph
 from tessel.core.tables import DONE
-from tessel.protocol.work import Outcome
+from tessel.protocol.work import REPLAY, Outcome
 
 
 class Loans:
@@ -32,6 +35,7 @@ class Loans:
                 skipped = [task for task in self._users(version) if self._was_silent(task)]
                 self._see({tasks.kind[task] for task in skipped})
             self._consider(version)
+        self._see({kind for kind, held in self._waiting.items() if self._sums(kind, held[0])})
 
     def settle(self, dropped: list[int]) -> list[int]:
         """Return those of the script's dropped versions whose references it still has."""
@@ -67,6 +71,13 @@ class Loans:
 
     def _users(self, version: int) -> list[int]:
         return [self._graph.versions.producer[version], *self._graph.readers(version)]
+
+    def _sums(self, kind: int, version: int) -> bool:
+        """Whether this kind's use of a version makes a log for a large accumulator."""
+        graph, kinds = self._graph, self._graph.tasks.kind
+        made = (v for t in self._users(version) if kinds[t] == kind for v in graph.outputs(t))
+        names = (graph.kinds[kinds[reader]].name for v in made for reader in graph.readers(v))
+        return any(name.startswith(REPLAY) and name != REPLAY for name in names)
 
     def _was_silent(self, task: int) -> bool:
         """Whether an earlier run did the task, and it left no report, which might name a path."""
