@@ -28,6 +28,7 @@ from tessel.protocol.nodes import spare_cores
 from tessel.protocol.work import REPLAY, REPLAY_EACH, Lane
 
 _SECONDS = 2.0  # That a sweep should take. It frees nothing until it ends, and a fault voids it.
+_LEAST_ROUNDS = 4  # Of the hosts, however long that takes. In the first, most lanes only wait.
 _FIRST_BYTES_A_HOST, _MOST_REPLAYS = 2**31, 512
 _ENOUGH_LANES = 32  # With fewer hosts, each has several.
 _LEAST_SMALL, _MOST_SMALL = 16, 256  # Replays in a unit, if their logs are small.
@@ -80,7 +81,7 @@ class Sweeps:
                 self._shorten(record, length)
             else:
                 in_time = int(length * _SECONDS / max(now - lanes[0].sent_at, 1e-3))
-                wanted = max(in_time, len(self._placement.usable), 2)
+                wanted = max(in_time, _LEAST_ROUNDS * len(self._placement.usable), 2)
                 record.most, record.last_pause = min(wanted, 2 * record.most, _MOST_REPLAYS), 0
 
     def plan_lanes(self, head: int) -> list[tuple[Plan, Host]]:
