@@ -40,7 +40,7 @@ from tessel.ambient.installed.steps import Step
 from tessel.ambient.standard_input import Bait
 from tessel.ambient.tables import ABSENT, Snapshot
 from tessel.values import codec, errors, hooks, origin, threads
-from tessel.values._guard import Guard
+from tessel.values._guard import Guard, directory
 from tessel.values.modules import is_user_file
 from tessel.values.parts import is_stream
 from tessel.values.residue import Settings
@@ -74,6 +74,7 @@ class Guest:
         self._imported: set[tuple[str, Any]] = set()  # Places that imports have changed since.
         self._streams: list[tuple[str, Any, bytes]] = []  # Generators put into libraries.
         self._taken: Taken | None = None
+        self._changes, self._directory, self._has_pieces = 0, b"", False
         self.aside = readers.Aside()
         self.carried, self.replayer = Carried(), Replayer()
         self._input = Bait()
@@ -108,6 +109,8 @@ class Guest:
             self._script_seeded, self._modules = contents.seeded, len(sys.modules)
             self._before, self._imported = state.EVERYTHING.capture(), set()
             self._holds, self._is_recording = state.make_guard(), contents.is_recording
+            self._changes, self._directory = state.count_changes(), directory()
+            self._has_pieces = bool(contents.fills)
             self.is_untouched = guard = Guard()
             settings.keep(guard)
             guard.expect_same(self._holds, True)
@@ -135,6 +138,18 @@ class Guest:
             self.on_state(contents.lent)
             loggers.forget()
         self.state, self.cores = wanted, cores
+
+    def is_as_entered(self) -> bool:
+        """In a task: whether `state` alone would give another worker the same, but for imports."""
+        if self._has_pieces or self._taken or self._streams or self.state is None:
+            return False
+        if self.is_untouched():
+            return True
+        if (self._changes, self._directory) != (state.count_changes(), directory()):
+            return False
+        left = {change[:2] for change in state.EVERYTHING.diff(self._before)} - self._imported
+        self._changes = state.count_changes()  # To read the umask is to set it.
+        return not (left or figures.managers or settings.current()) and generators.untouched()
 
     def _take_steps(
         self, steps: list[Step], contents: state.Contents, pieces: state.Pieces, cores: int
@@ -226,8 +241,12 @@ class Guest:
             left = state.EVERYTHING.diff(self._before) if self.state else ()
             return {(table, key) for table, key, _ in left}
 
-        own = changed()
-        return lambda: self._imported.update(changed() - own)
+        def after() -> None:
+            self._imported.update(changed() - own)
+            self._changes += state.count_changes() - count
+
+        count, own = state.count_changes(), changed()
+        return after
 
     def _check_generators(self) -> None:
         for kept, *uses in seedings.take_uses():

@@ -80,6 +80,11 @@ def make_guard() -> Guard:
     return guard
 
 
+def count_changes() -> int:
+    """Return how often `hooks.state_changed` has been told."""
+    return _changes
+
+
 def current() -> State:
     global _state
     if not _state.holds():

@@ -28,6 +28,7 @@ void translate_own_process(char *path);
 
 /* jail_kernel.c */
 int confine(const char *folder, int landlock_version);
+int confine_to_computing(void);
 
 /* libraries.c */
 void listen_in_scout(void);

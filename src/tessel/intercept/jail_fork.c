@@ -13,7 +13,9 @@
 #include "table.h"
 
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 /* Programs that are not Python load this library too. */
 #pragma weak PyOS_AfterFork_Child
@@ -197,4 +199,27 @@ pid_t tessel_jail_fork(const Plan *plan) {
         give_up_scout(plan);
     PyOS_AfterFork_Child();
     return 0;
+}
+
+/* A task's scout, which keeps one descriptor and can only compute; see `tessel.worker.nested`. Its end
+ * sends no signal, so the task's own waits for children do not find it. */
+pid_t tessel_fork_to_compute(int kept) {
+    PyOS_BeforeFork();
+    pid_t child = KERNEL(clone, 0);
+    if (child) {
+        PyOS_AfterFork_Parent();
+        return child;
+    }
+    leave_table();
+    yield_to_script();
+    if (blank_descriptors((int[]){kept, -1}) < 0 || detach_mappings() < 0 ||
+        KERNEL(prctl, PR_SET_DUMPABLE, 0) < 0 || confine_to_computing() < 0)
+        RAW(exit_group, 1);
+    PyOS_AfterFork_Child();
+    return 0;
+}
+
+void tessel_end_fork(pid_t child) {
+    RAW(kill, child, SIGKILL);
+    while (RAW(wait4, child, NULL, __WALL, NULL) == -EINTR) {}
 }

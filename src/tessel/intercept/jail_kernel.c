@@ -182,13 +182,30 @@ static void add_rules(Filter *filter, bool has_scopes) {
     end_if(filter, SYS_socket, FAILS(EACCES));
 }
 
-static int restrict_calls(bool has_scopes) {
+/* With only these, a process reaches nothing but the descriptors that it has. */
+static const short computing[] = {
+    SYS_read, SYS_write, SYS_sendto, SYS_lseek, SYS_close, SYS_fstat, SYS_getsockopt, SYS_getsockname,
+    SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_brk, SYS_futex, SYS_sched_yield,
+    SYS_exit, SYS_exit_group, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_setitimer,
+    SYS_clock_gettime, SYS_gettimeofday, SYS_getrandom, SYS_getpid, SYS_gettid, SYS_getcwd,
+    SYS_getpriority,
+};
+
+static void add_rules_for_computing(Filter *filter, bool has_scopes) {
+    for (size_t at = 0; at < COUNT(computing); at++)
+        end_if(filter, computing[at], ALLOWED);
+    end_if(filter, SYS_clock_nanosleep, IGNORED);
+    BY_ARGUMENT(SYS_setpriority, 0, -1, IGNORED, PRIO_PGRP, PRIO_USER);
+    BY_ARGUMENT(SYS_setpriority, 1, -1, ALLOWED, 0);
+}
+
+static int restrict_calls(void (*add_own)(Filter *, bool), bool has_scopes) {
     Filter filter = {.count = 0};
     load(&filter, offsetof(struct seccomp_data, arch));
     add(&filter, BPF_JMP | BPF_JEQ | BPF_K, ARCHITECTURE, 1, 0);
     add(&filter, BPF_RET | BPF_K, FAILS(ENOSYS), 0, 0);
     load(&filter, offsetof(struct seccomp_data, nr));
-    add_rules(&filter, has_scopes);
+    add_own(&filter, has_scopes);
     add(&filter, BPF_RET | BPF_K, FAILS(ENOSYS), 0, 0);
     struct sock_fprog program = {filter.count, filter.steps};
     return KERNEL(seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program);
@@ -199,7 +216,11 @@ int confine(const char *folder, int landlock_version) {
     bool has_scopes = landlock_version >= SCOPES_SINCE;
     if (KERNEL(prctl, PR_SET_NO_NEW_PRIVS, 1) < 0 || restrict_files(folder, has_scopes) < 0)
         return -1;
-    return restrict_calls(has_scopes);
+    return restrict_calls(add_rules, has_scopes);
+}
+
+int confine_to_computing(void) {
+    return KERNEL(prctl, PR_SET_NO_NEW_PRIVS, 1) < 0 ? -1 : restrict_calls(add_rules_for_computing, false);
 }
 
 #else
@@ -207,5 +228,7 @@ int confine(const char *folder, int landlock_version) {
 int tessel_jail_landlock_version(void) { return 0; }
 
 int confine(const char *folder, int landlock_version) { return fail(ENOSYS); }
+
+int confine_to_computing(void) { return fail(ENOSYS); }
 
 #endif

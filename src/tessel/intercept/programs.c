@@ -179,6 +179,7 @@ static int launch(const char *path, char *const *arguments, Launch how) {
     Place place;
     Program program;
     note_environment(how.environment);
+    check_sealed_program();
     if (!is_viewing() && !is_observed())
         return execute(path, arguments, how.environment, how.spawn);
     if (look(&place, AT_FDCWD, path, FOLLOW, EXECUTED) < 0 ||

@@ -102,6 +102,20 @@ class Capture:
         hooks.tell, hooks.has_just_told = self._tell, self._has_just_told
         hooks.withdraw = self._withdraw
 
+    @property
+    def is_in_place(self) -> bool:
+        """Whether the task has left its standard output as it was."""
+        is_own = sys.stdout is self._stream and not self._stream.closed
+        return is_own and os.path.samestat(os.fstat(1), self._status)
+
+    def repeat(self, pieces: list[Any]) -> None:
+        """Print and tell what another worker's `take` has returned."""
+        for position, piece in enumerate(pieces):
+            if type(piece) is tuple:
+                self._tell(*piece)
+            while type(piece) is bytes and piece:
+                piece = piece[self._write(piece) if position % 2 else os.write(1, piece) :]
+
     def take(self) -> bytes:
         """Return what was printed since the last time, for `script.printing.output`."""
         if sys.stdout is not self._stream or self._stream.closed:

@@ -14,7 +14,7 @@ class Notices:
     def on_ran_inline(self, news: RanInline) -> None:
         cores = self._placement.cores
         idle = cores - self._placement.demand - self._graph.ready_count
-        if idle > 0 and (news.file, news.line) not in self._named:
+        if idle > 0 and news.advice and (news.file, news.line) not in self._named:
             self._named.add((news.file, news.line))
             self._outbox.notify(
                 f"{news.file}, line {news.line}: {news.count} calls of {news.name} ran inline, one"

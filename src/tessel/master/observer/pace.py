@@ -40,6 +40,7 @@ class Pace:
         unfinished = sum(graph.unfinished) - sum(graph.unfinished[k] for k in self._helper_kinds)
         attempts = self._master.ahead.attempts
         guesses = sum(n for k, n in attempts.unfinished().items() if k not in self._helper_kinds)
+        guesses += self._master.inners.unfinished()
         unfinished, self.ahead = unfinished - guesses, attempts.finished
         self.submitted = graph.count - 1 - self._helpers
         self.skipped = graph.skipped - self._skipped_helpers

@@ -34,13 +34,19 @@ class Entrance(_Constant):
     def __init__(self, key: str, callee: tuple[Any, ...]) -> None:
         self.key, self.callee = key, Callee(*callee)
         self.body: Body = catalog.get(key)
-        self._gate = _Gate()
+        self.name, self._gate = self.body.code.co_qualname, _Gate()
         self._listener: Callable[[Entrance, tuple[Any, ...], FrameType], bool]
         self.code = with_entry_hook(self.body.running, self._gate, self)
         identity.note_original(self.code, self.body.code)
         self.result: list[Any] = []  #: The listener puts it here, if it says that it has one.
+        # The rest is what this worker has learned of its calls.
+        self.advice = self.callee.advice  #: Why they have to run inline, if they do.
+        self.seconds = 0.0  #: Of the latest.
         self.brief_calls = 0  #: The latest, in a row.
         self.rests_until = 0.0
+        self.is_proven = False  #: One has run apart, and has given its result.
+        self.may_use_files = False
+        self.fruitless_scouts = self.skips = 0  #: In a row, and the calls with none since the last.
 
     def open(self, listener: Callable[["Entrance", tuple[Any, ...], FrameType], bool]) -> None:
         """It is told each call's arguments and cells, and its frame."""
