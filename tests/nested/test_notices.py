@@ -6,19 +6,19 @@ from tests.support.scripts import SCRIPT, assert_same, run_with_oracle
 
 INLINE = """
     import time
-    from tessel import sync, task
+    from tessel import WriteFile, sync, task
 
     @task
-    def member(number, log):
+    def member(number, log: WriteFile):
         time.sleep(0.35)
-        log.append(number)
+        open(log, "w").close()
 
     @task
     def ensemble():
-        log = []
+        logs = ["a", "b", "c"]
         for number in range(3):
-            member(number, log)
-        return log
+            member(number, logs[number])
+        return logs
 
     print(sync(ensemble()), sync(ensemble()))
 """
@@ -31,3 +31,4 @@ def test_the_line_is_named_once_with_its_cost(cluster, tmp_path):
         r"script.py, line 13: 3 calls of member ran inline, one after another. That took [\d.]+ s"
     )
     assert len(re.findall(notice, actual.stderr)) == 1, actual.stderr
+    assert "They use files" in actual.stderr

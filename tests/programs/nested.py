@@ -1,7 +1,7 @@
 """Seeded programs whose tasks call tasks.
 
-The inner calls are long enough to be tried on other slots, and do what is only right inline as often
-as what is plain. Each folds all that it can find of its process into its result.
+The inner calls are long enough to be tried on other slots, and often do what is only right
+inline. Each folds all that it can find of its process into its result.
 """
 
 import random
@@ -37,7 +37,7 @@ def digest(*things):
 def spend(*things, seconds=0.03):
     time.sleep(seconds)
     process = np.geterr(), str(np.array([1 / 3])), decimal.getcontext().prec, math.tau
-    return digest(things, process, TABLE, SCALE, FIELD, os.environ.get("NESTED"), os.getcwd())
+    return digest(things, process, TABLE, SCALE, FIELD, os.environ.get("NESTED"))
 
 @task
 def score(tag, *things, **more):
@@ -113,6 +113,12 @@ def draw(tag):
     return spend(tag, np.random.random() if tag % 2 else random.random())
 
 @task
+def patch_once(tag):
+    if (n := spend(tag)) and tag % 4 == 0:
+        math.tau = tag
+    return n
+
+@task
 def tiny(tag):
     return tag * SCALE
 """
@@ -167,6 +173,7 @@ CHANGES = (
     ("os.environ['NESTED'] = 'on'", "del os.environ['NESTED']"),
 )
 RARE = (
+    "seen += [patch_once({t} + i) for i in range({n})]\nmath.tau = 2 * math.pi",
     "seen += [slow({t} + i, {o}) for i in range(2)]",
     "np.random.seed({t})\nrandom.seed({t})\nseen += [draw({t} + i) for i in range({n})]",
 )
@@ -188,11 +195,14 @@ class NestedProgram:
     def __init__(self, seed):
         self.random = random.Random(seed)
 
-    def source(self, outers=4, length=5):
+    def source(self, outers=4, length=5, between=None):
+        """`between` gives a line that comes while each outer call is under way."""
         names = [f"outer_{number}" for number in range(outers)]
         parts = [PRELUDE, CLOSURE, *(self.outer(name, length) for name in names)]
         parts.append("given = np.arange(900.0)\nresults = []")
-        parts += (self.call(name, number) for number, name in enumerate(names))
+        for number, name in enumerate(names):
+            parts.append(self.call(name, number))
+            parts += [f"sync(slow({number}, 0))", between(number)] if between else []
         return "\n".join([*parts, "print(sync(results))\n"])
 
     def outer(self, name, length):
@@ -208,7 +218,7 @@ class NestedProgram:
 
     def statement(self):
         pick = self.random.choice
-        text = pick(RARE if self.random.random() < 0.04 else STATEMENTS).format(
+        text = pick(RARE if self.random.random() < 0.06 else STATEMENTS).format(
             t=self.random.randrange(1000),
             n=self.random.randrange(2, 7),
             x=pick(["a", "b", "model.field"]),
@@ -224,7 +234,16 @@ class RichNestedProgram(RichProgram):
     """Its tasks have every mode, and leave their digests and their changes to inner calls."""
 
     prelude = (
-        RichProgram.prelude.replace("def change(thing, n):", "@task\ndef change(thing: ReadWrite[object], n):\n    time.sleep(0.025)")
-        .replace("def digest(*things):", "@task\ndef part(text):\n    time.sleep(0.025)\n    return zlib.crc32(text.encode())\n\ndef digest(*things):")
-        .replace("    n = digest(tag, read,", "    tag = [part(repr((tag, at))) for at in range(3)]\n    n = digest(tag, read,")
+        RichProgram.prelude.replace(
+            "def change(thing, n):",
+            "@task\ndef change(thing: ReadWrite[object], n):\n    time.sleep(0.025)",
+        )
+        .replace(
+            "def digest(*things):",
+            "@task\ndef part(text):\n    time.sleep(0.025)\n    return zlib.crc32(text.encode())\n\ndef digest(*things):",
+        )
+        .replace(
+            "    n = digest(tag, read,",
+            "    tag = [part(repr((tag, at))) for at in range(3)]\n    n = digest(tag, read,",
+        )
     )

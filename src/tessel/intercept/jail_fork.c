@@ -201,6 +201,13 @@ pid_t tessel_jail_fork(const Plan *plan) {
     return 0;
 }
 
+/* A worker has its table mapped for Python too. That is large, and a copy would fill it. */
+static void blank_if_table(const char *row, void *context) {
+    unsigned long start, end;
+    if (strstr(row, "/memfd:tessel-view-") && sscanf(row, "%lx-%lx", &start, &end) == 2)
+        RAW(mmap, start, end - start, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+}
+
 /* A task's scout, which keeps one descriptor and can only compute; see `tessel.worker.nested`. Its end
  * sends no signal, so the task's own waits for children do not find it. */
 pid_t tessel_fork_to_compute(int kept) {
@@ -211,6 +218,7 @@ pid_t tessel_fork_to_compute(int kept) {
         return child;
     }
     leave_table();
+    each_mapping(0, blank_if_table, NULL);
     yield_to_script();
     if (blank_descriptors((int[]){kept, -1}) < 0 || detach_mappings() < 0 ||
         KERNEL(prctl, PR_SET_DUMPABLE, 0) < 0 || confine_to_computing() < 0)

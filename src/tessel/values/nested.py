@@ -13,7 +13,8 @@ _OF_THE_PROCESS = {
     *("register_at_fork", "settrace", "setprofile", "patch", "setattr", "catch_warnings"),
     *("showwarning", "addHandler", "basicConfig", "dictConfig", "fileConfig", "setLoggerClass"),
     *("fileno", "fdopen", "pipe", "dup", "dup2", "mkstemp", "memfd_create", "stdin"),
-    *("O_RDONLY", "O_WRONLY", "O_RDWR"),
+    *("O_RDONLY", "O_WRONLY", "O_RDWR", "exec", "eval", "set_int_max_str_digits", "traps"),
+    *("clear_flags", "set_default_printstyle", "masked_print_option", "addLevelName"),
 }
 
 

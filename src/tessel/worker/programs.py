@@ -13,6 +13,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from tessel.ambient.state import limit_numba_threads
+from tessel.cpython.bytecode import summarize
 from tessel.protocol.work import Kind
 from tessel.values import allocation, caches, codec, definitions, literals, places, setup, variants
 from tessel.values.catalog import Body, Namespace, catalog
@@ -93,6 +94,12 @@ class Program:
         bodies = (each.running for each in self._owners.values() if type(each) is Body)
         in_code = (each for code in bodies for each in literals.constants(code))
         return literals.followed([*in_code, *(place[2] for place in self._static)])
+
+    @functools.cached_property
+    def words(self) -> frozenset[str]:
+        """The names and strings in its code."""
+        bodies = (each for each in self._owners.values() if type(each) is Body)
+        return frozenset().union(*(summarize(body.code).words for body in bodies))
 
     def values(self) -> list[Any]:
         """Return what its places hold now, and the libraries that it imports."""

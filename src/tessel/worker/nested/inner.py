@@ -10,6 +10,7 @@ from types import FunctionType
 from typing import Any
 
 from tessel.ambient.installed import importing
+from tessel.intercept import variables
 from tessel.intercept.preload import loaded
 from tessel.values import arrays, codec, definitions
 from tessel.values.catalog import Body, catalog
@@ -53,12 +54,14 @@ class InnerRun:
         try:
             return function(*values[:count], *rest, **kwargs)
         finally:
-            _is_sealed.value = False
+            _is_sealed.value, self._touches = False, variables.take()
 
     def outcome(self, result: Any, seconds: float) -> Outcome:
         try:
-            encoded = self._encode_result(result)
-            return Outcome("", seconds, encoded, self._take_changes())
+            if any(sets or not key[1:] for sets, key in self._touches):
+                raise NotPlain("They set a variable of the environment, or list them all")
+            encoded, reads = self._encode_result(result), tuple(key for _, key in self._touches)
+            return Outcome("", seconds, encoded, self._take_changes(), reads)
         except NotPlain as reason:
             return Outcome(str(reason))
 

@@ -8,12 +8,14 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from tessel.ambient.guest import Guest
+from tessel.intercept import variables
 from tessel.protocol.nested import Answer, Fate
 from tessel.protocol.work import Call, Kind
 from tessel.values import errors
 from tessel.values.members import mutable_objects
 from tessel.values.nested import USES_FILES
 from tessel.worker.nested import packing, proofs
+from tessel.worker.nested.attributes import Attributes
 from tessel.worker.nested.entrances import Entrance
 from tessel.worker.nested.line import Line
 from tessel.worker.nested.packing import Head, NotPlain, Outcome, Packed
@@ -23,7 +25,7 @@ from tessel.worker.programs import Program
 
 _WORTH_STORING_SECONDS = 0.5  # A shorter call that no other slot has started runs inline.
 _MOST_DEPTH = 8  # Of tasks. Endless recursion must meet Python's limit.
-_LOOK_SECONDS = 0.05
+_LOOK_SECONDS, _YOUNG_SECONDS = 0.05, 1.0
 _MOST_SKIPS = 16  # Of a function's calls, between scouts that find nothing.
 
 
@@ -46,15 +48,15 @@ class _Lacks(Exception):
 class Outer:
     """One attempt of a task, from its first call that may be long."""
 
-    def __init__(self, context: Context, line: Line) -> None:
-        self._context, self._line = context, line
+    def __init__(self, context: Context, attributes: Attributes, line: Line) -> None:
+        self._context, self._attributes, self._line = context, attributes, line
         self._counts = Counter[bytes]()  # Of equal calls so far.
         self._failed: set[Entrance] = set()  # No more of their calls are offered.
         self._libraries: set[str] | None = None
         self._scout: Scout | None = None
         self._scouted: Entrance | None = None  # At whose call that began.
         self._unwritten: dict[int, Any] = {}  # In a scout: what pending calls write, by id.
-        self._rests_until = 0.0
+        self._forked_at = 0.0
         self.is_scout = False
 
     @property
@@ -109,7 +111,7 @@ class Outer:
         if self._libraries is None:
             self._libraries = proofs.libraries_of(program)
         proofs.require_plain_callers(callers, self._libraries, entrance.callee.is_stateless)
-        proofs.require_same_process(program, guest, capture)
+        proofs.require_same_process(program, guest, capture, self._attributes)
 
     def _pack(self, entrance: Entrance, values: tuple[Any, ...]) -> Packed:
         _, _, program, guest, _, depth, _ = self._context
@@ -161,6 +163,8 @@ class Outer:
                 self.withdraw(entrance)
             raise
         self._context.capture.repeat(printed)
+        for key in outcome.variables:
+            variables.note_read(key)
         with contextlib.suppress(OSError):
             os.write(2, answer.errors)
         entrance.is_proven, entrance.may_use_files = True, False
@@ -170,6 +174,9 @@ class Outer:
 
     def _scout_after_miss(self, entrance: Entrance) -> None:
         """In a chain of calls no scout finds anything, so they become rarer."""
+        is_young = perf_counter() < self._forked_at + _YOUNG_SECONDS
+        if self._scout and is_young and not (self._scout.has_ended or self._scout.offers):
+            return  # It has yet to overtake the task.
         self._end_scout()
         entrance.skips += 1
         if entrance.skips > min(entrance.fruitless_scouts - 1, _MOST_SKIPS):
@@ -180,7 +187,10 @@ class Outer:
         scout = self._scout
         if not (scout and scout.has_ended and scout.has_passed_calls):
             return
-        if scout.answered < self._line.answered and perf_counter() > self._rests_until:
+        if (
+            scout.answered < self._line.answered
+            and perf_counter() > self._forked_at + _LOOK_SECONDS
+        ):
             self._end_scout()
             self._fork(entrance)
 
@@ -188,7 +198,7 @@ class Outer:
         with contextlib.suppress(OSError):
             self._scout, self._scouted, entrance.skips = Scout(self._line), entrance, 0
             self.is_scout = self._scout.is_inside
-        self._rests_until = perf_counter() + _LOOK_SECONDS
+        self._forked_at = perf_counter()
 
     def _end_scout(self) -> None:
         if (scout := self._scout) and (entrance := self._scouted):

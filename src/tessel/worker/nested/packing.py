@@ -5,7 +5,9 @@ pieces of that are its inputs, so that calls which share an array send it once.
 """
 
 import marshal
+import sys
 from collections.abc import Callable
+from types import ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,6 +19,7 @@ from tessel.protocol.nested import MOST_BYTES, InnerCall, Offer
 from tessel.protocol.work import Part
 from tessel.values import codec, definitions
 from tessel.values.by_class import ByClass
+from tessel.values.catalog import catalog
 from tessel.values.members import mutable_objects
 from tessel.values.modules import is_user_class
 from tessel.worker.nested.entrances import Entrance
@@ -26,6 +29,13 @@ _LEAST_PIECE_BYTES = 4096
 #: Their objects hold nothing of the process.
 _PLAIN_PACKAGES = {"builtins", "collections", "datetime", "decimal", "fractions", "pathlib", "enum"}
 _PLAIN_PACKAGES |= {"functools", "operator", "types", "typing", "abc", "numbers", "re", "numpy"}
+#: They keep none that outlasts a call, or else Tessel compares it, or it is a file or a program.
+_WITHOUT_STATE = _PLAIN_PACKAGES | {
+    *("tessel", "__main__", "__future__", "math", "cmath", "statistics", "random", "time", "itertools"),
+    *("dataclasses", "copy", "contextlib", "hashlib", "zlib", "base64", "struct", "array", "json"),
+    *("pickle", "string", "textwrap", "pprint", "heapq", "bisect", "sys", "warnings", "logging"),
+    *("os", "posix", "posixpath", "genericpath", "io", "glob", "shutil", "tempfile", "subprocess"),
+}
 _OF_THE_ENCODER = {"tessel.values.catalog", "tessel.values.marks", "tessel.values.definitions"}
 
 
@@ -57,6 +67,7 @@ class Outcome(NamedTuple):
     seconds: float = 0.0
     result: bytes | int = 0  #: Or the position of the value that it has returned.
     arrays: bytes = b""  #: The `written_arrays` that have changed, by position.
+    variables: tuple[str, ...] = ()  #: Of the environment, that it has read.
 
     def dump(self) -> bytes:
         return codec.dumps(tuple(self))
@@ -72,12 +83,20 @@ def _is_plain(cls: type) -> bool:
     return all(h.partition(".")[0] in _PLAIN_PACKAGES or h in _OF_THE_ENCODER for h in homes)
 
 
+def library_of(item: Any) -> str:
+    """Return the package of a module, a definition or an object, if that may keep state."""
+    package = packages.module_of(item).partition(".")[0]
+    if _WITHOUT_STATE & {package, package.removeprefix("_")} or package not in sys.modules:
+        return ""
+    return "" if id(sys.modules[package]) in catalog.keys else package  # Or the user's.
+
+
 def require_plain(item: Any, *, allows_libraries: bool) -> None:
-    """Libraries' functions and modules are allowed, but never their objects."""
-    package = packages.of(item)
+    """Libraries' functions and classes may be allowed, but never their objects or modules."""
+    package = library_of(item)
     if package and packages.is_definition(item) and allows_libraries:
         return
-    if not _is_plain[type(item)] or (package not in ("", "numpy") and not allows_libraries):
+    if package or not _is_plain[type(item)] or type(item) is ModuleType:
         name = package or type(item).__qualname__
         raise NotPlain(f"They take or return something of {name}. Use arrays and plain containers")
 

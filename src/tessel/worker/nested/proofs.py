@@ -15,12 +15,13 @@ from tessel.protocol.work import Kind
 from tessel.values.modules import is_tessel_file, is_user_file
 from tessel.values.report import read_report
 from tessel.worker import doors
-from tessel.worker.nested.packing import NotPlain
+from tessel.worker.nested.attributes import Attributes
+from tessel.worker.nested.packing import NotPlain, library_of
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
 
 _WITH = dis.opmap["WITH_EXCEPT_START"]
-#: Events that mean the same from the outer task: that variables of the environment were read.
+#: Events that mean the same from the outer task: what imports have read of the environment.
 _PASSED_ON = ("variables",)
 LEAVES_STATE = (
     "They log, use a global generator, or change a setting or a library."
@@ -30,7 +31,8 @@ LEAVES_STATE = (
 
 def libraries_of(program: Program) -> set[str]:
     """Return those that may keep state which Tessel cannot compare."""
-    return packages_among(program.values()) - {"numpy", "__main__"}
+    values = program.values()
+    return {*packages_among(values), *map(library_of, values)} - {"", "__main__"}
 
 
 def require_plain_task(program: Program, kind: Kind) -> None:
@@ -46,7 +48,9 @@ def require_plain_task(program: Program, kind: Kind) -> None:
         )
 
 
-def require_same_process(program: Program, guest: Guest, capture: Capture) -> None:
+def require_same_process(
+    program: Program, guest: Guest, capture: Capture, attributes: Attributes
+) -> None:
     """The task must not have changed what another worker starts from."""
     if any(thread.name not in ("tessel", "MainThread") for thread in threading.enumerate()):
         raise NotPlain("Their caller's process has other threads")
@@ -54,7 +58,7 @@ def require_same_process(program: Program, guest: Guest, capture: Capture) -> No
         raise NotPlain("They are made while an exception is being handled")
     if not (capture.is_in_place and sys.stderr is sys.__stderr__):
         raise NotPlain("Their caller has redirected its output")
-    if not (program.intact() and guest.is_as_entered()):
+    if not (program.intact() and guest.is_as_entered() and attributes.are_unchanged()):
         raise NotPlain(
             "A setting, a global or a global generator has changed since their caller began. Change"
             " it only inside them, and use np.random.default_rng"

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 from tessel.protocol.framing import Message
 from tessel.protocol.nested import BRIEF_SECONDS, RanInline
 from tessel.values.modules import is_user_file
+from tessel.worker.nested.attributes import Attributes
 from tessel.worker.nested.entrances import Entrance
 from tessel.worker.nested.inner import unsealed_uses
 from tessel.worker.nested.line import Line
@@ -45,13 +46,22 @@ class Watcher:
         self._tallies: dict[tuple[str, int], RanInline] = {}
         self._root: FrameType | None = None
         self._outer: Outer | None = None
+        self._attributes: dict[Program, tuple[bytes | None, Attributes]] = {}
 
     def connect(self, node: socket.socket, send: Callable[[Message], None]) -> None:
         self._node, self._send = node, send
 
-    def begin(self, program: Program, root: FrameType) -> None:
+    def attributes_for(self, program: Program, state: bytes | None) -> Attributes:
+        """Call before a task, once the process has that state."""
+        known = self._attributes.get(program)
+        if known is None or known[0] != state:
+            known = self._attributes[program] = state, Attributes(program)
+        return known[1]
+
+    def begin(self, program: Program, state: bytes | None, root: FrameType) -> None:
         """`root` is about to call a task."""
         self._program, self._root, now = program, root, perf_counter()
+        self._before = self.attributes_for(program, state)
         for entrance in program.entrances.values():
             if now >= entrance.rests_until:
                 entrance.open(self._on_call)
@@ -93,7 +103,9 @@ class Watcher:
         advice = entrance.advice
         if not advice and (not entrance.brief_calls or (self._outer and self._outer.has_offers)):
             if self._outer is None:
-                self._outer = Outer(self._describe(self._program), Line(self._node, self._send))
+                self._outer = Outer(
+                    self._describe(self._program), self._before, Line(self._node, self._send)
+                )
             try:
                 if self._outer.call(entrance, values, callers):
                     return True
