@@ -43,6 +43,7 @@ class Inner:
     unit: Unit | None = None  #: Its latest.
     sends: int = 0
     fate: Fate = Fate.DONE  #: Once it has ended.
+    stored_by: float = 0.0  #: If it is awaited, and has run.
     gives_up_at: float = 0.0  #: On a result that is out of reach.
 
 
@@ -93,6 +94,7 @@ class Inners:
         plan = dispatcher.describe([row], dispatcher.estimates.seconds[self._graph.tasks.kind[row]])
         plan.body.ahead = INNER
         inner.unit, inner.sends = dispatcher.send_inner(plan, hosts, now), inner.sends + 1
+        inner.stored_by = 0.0
 
     def give_up(self, inner: Inner, fate: Fate) -> None:
         """Stop its unit, unless that is on its way to the ledger."""

@@ -35,6 +35,7 @@ _MOST_SENDS = 3
 _MOST_UNASKED_BYTES = 256 * 2**20  # Of results, for one task.
 _SWEEP_SECONDS = 0.5
 _ABSENCE_SECONDS = 2.0  # In a resumed run, nodes have yet to say what they hold.
+_STORING_SECONDS = 10.0
 _FATES = {Cause.KILLED: Fate.ENDED, Cause.CRASHED: Fate.FAILED, Cause.FELLED: Fate.FAILED}
 
 
@@ -155,6 +156,11 @@ class Outers:
                 self.inners.send(inner, {outer.host: None}, now)
             else:
                 inner.fate = Fate.DECLINED
+        elif waiting and inner.unit and inner.unit.stage in (Stage.RAN, Stage.STORED):
+            # It may wait for room, which only the end of its task would make.
+            inner.stored_by = inner.stored_by or now + _STORING_SECONDS
+            if inner.unit.blockers or now >= inner.stored_by:
+                self.inners.give_up(inner, Fate.DECLINED)
         if self.inners.has_ended(inner):
             for outer in list(inner.askers):
                 self._deliver(outer, inner, now)

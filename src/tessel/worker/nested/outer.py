@@ -26,6 +26,7 @@ from tessel.worker.programs import Program
 _WORTH_STORING_SECONDS = 0.5  # A shorter call that no other slot has started runs inline.
 _MOST_DEPTH = 8  # Of tasks. Endless recursion must meet Python's limit.
 _LOOK_SECONDS, _YOUNG_SECONDS = 0.05, 1.0
+_MOST_UNTIMED = 32  # Calls that a scout offers of functions that its task has yet to reach.
 _MOST_SKIPS = 16  # Of a function's calls, between scouts that find nothing.
 
 
@@ -56,7 +57,7 @@ class Outer:
         self._scout: Scout | None = None
         self._scouted: Entrance | None = None  # At whose call that began.
         self._unwritten: dict[int, Any] = {}  # In a scout: what pending calls write, by id.
-        self._forked_at = 0.0
+        self._forked_at, self._untimed = 0.0, 0
         self.is_scout = False
 
     @property
@@ -215,7 +216,13 @@ class Outer:
             if not (entrance.advice or entrance.brief_calls or entrance in self._failed):
                 key = self._key_for(packed := self._pack(entrance, values))
                 is_fit = entrance.callee.is_stateless or not self._libraries
-                if is_fit and key not in self._line.offered:
+                is_timed = entrance.seconds or entrance is self._scouted
+                self._untimed += not is_timed
+                if (
+                    is_fit
+                    and key not in self._line.offered
+                    and (is_timed or self._untimed <= _MOST_UNTIMED)
+                ):
                     self._scout.offer(packed.offer(self._context.call.ticket, entrance.name, key))
         except _Lacks:
             lacks_results = True

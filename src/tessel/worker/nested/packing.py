@@ -31,7 +31,17 @@ _PLAIN_PACKAGES = {"builtins", "collections", "datetime", "decimal", "fractions"
 _PLAIN_PACKAGES |= {"functools", "operator", "types", "typing", "abc", "numbers", "re", "numpy"}
 #: They keep none that outlasts a call, or else Tessel compares it, or it is a file or a program.
 _WITHOUT_STATE = _PLAIN_PACKAGES | {
-    *("tessel", "__main__", "__future__", "math", "cmath", "statistics", "random", "time", "itertools"),
+    *(
+        "tessel",
+        "__main__",
+        "__future__",
+        "math",
+        "cmath",
+        "statistics",
+        "random",
+        "time",
+        "itertools",
+    ),
     *("dataclasses", "copy", "contextlib", "hashlib", "zlib", "base64", "struct", "array", "json"),
     *("pickle", "string", "textwrap", "pprint", "heapq", "bisect", "sys", "warnings", "logging"),
     *("os", "posix", "posixpath", "genericpath", "io", "glob", "shutil", "tempfile", "subprocess"),
