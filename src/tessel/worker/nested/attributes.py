@@ -4,6 +4,7 @@ A task may assign to one for a while. No table of `ambient` has that, since it i
 """
 
 import builtins
+import sys
 from collections.abc import Mapping
 from types import ModuleType
 from typing import Any
@@ -21,7 +22,10 @@ class Attributes:
         self._words = program.words
         self._tables: list[tuple[Mapping[str, Any], dict[str, Any]]] = []
         self._containers: list[tuple[Any, list[int], Any]] = []  # The copy keeps those ids in use.
-        holders, seen = [builtins, *program.values()], set()
+        holders, seen = (
+            [builtins, *program.values()],
+            {id(sys.modules["tessel"])},
+        )  # It loads its names late.
         for holder in holders:  # The list grows as it is read.
             is_new = id(holder) not in seen and id(holder) not in catalog.keys  # Or the user's.
             if is_new and issubclass(type(holder), ModuleType | type):
