@@ -1,4 +1,4 @@
-"""Tasks that offer and await inner calls, through random faults. No wait hangs, and nothing leaks."""
+"""Tasks that offer and await inner calls, through random faults. None hangs, and nothing leaks."""
 
 import tempfile
 from collections import Counter

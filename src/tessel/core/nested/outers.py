@@ -52,6 +52,7 @@ class Outer:
     is_worth_storing: bool = False  #: That is.
     cores: int = 0
     lent: int | None = None  #: Of those.
+    lent_at: float = 0.0
     unasked_bytes: int = 0
 
 
@@ -169,7 +170,7 @@ class Outers:
             self._outbox.send(unit.host, Rush(unit.number))
         for outer in waiting:
             if outer.lent is None:
-                outer.lent = outer.cores
+                outer.lent, outer.lent_at = outer.cores, now
                 self._placement.charge(outer.host, -outer.lent)
                 self._outbox.send(outer.host, Lend(outer.unit))
 
@@ -216,8 +217,16 @@ class Outers:
             answer.errors = inner.unit.outcome.errors if inner.unit and inner.unit.outcome else b""
             outer.unasked_bytes += size * (not is_awaited)
         self.inners.counted[answer.fate.name.lower()] += 1
+        self._account(outer, inner, now, is_taken=answer.fate is Fate.DONE)
         self._outbox.send(outer.host, answer)
         self._let_go(outer, inner, is_kept=answer.fate is Fate.DONE)
+
+    def _account(self, outer: Outer, inner: Inner, now: float, *, is_taken: bool) -> None:
+        waste, site = self._dispatcher.trials.waste, self._graph.tasks.site[outer.row]
+        if outer.awaited is inner and outer.lent:
+            waste.lent_seconds[site] += outer.lent * (now - outer.lent_at)
+        if is_taken and (unit := inner.unit) and unit.outcome:
+            waste.inner_seconds[site] += unit.cores * sum(unit.outcome.seconds)
 
     def _fetch(self, inner: Inner, versions: list[int], now: float) -> list[bytes] | None:
         """Return None until they are here. Nothing is made again: the call can run inline."""
