@@ -240,7 +240,8 @@ class RichNestedProgram(RichProgram):
         )
         .replace(
             "def digest(*things):",
-            "@task\ndef part(text):\n    time.sleep(0.025)\n    return zlib.crc32(text.encode())\n\ndef digest(*things):",
+            "@task\ndef part(text):\n    time.sleep(0.025)\n"
+            "    return zlib.crc32(text.encode())\n\ndef digest(*things):",
         )
         .replace(
             "    n = digest(tag, read,",
