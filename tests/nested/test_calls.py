@@ -49,6 +49,27 @@ def tree(depth, seed):
 
 print([tree(2, seed) for seed in range(2)])
 """
+IDENTITIES = """
+import datetime
+
+UNIT = "metres a second"
+parts = lambda each: [*each, *each.values(), *each["more"]]
+
+@task
+def describe(name, bounds, day):
+    time.sleep(0.5)
+    own = name + "!"
+    return {"name": name, "status": "all well", "more": [UNIT, bounds, day, own, own, (own, 1)]}
+
+@task
+def describe_all(name):
+    bounds, day = tuple(range(3)), datetime.date(2000, 1, 2)
+    found = [describe(name, bounds, day) for _ in range(4)]
+    addresses = [object.__hash__(part) for each in found for part in parts(each)]
+    return list(map(addresses.index, addresses))
+
+print(describe_all("north"))
+"""
 GATED = """
 gate = tessel.untracked(sys.argv[1])
 
@@ -71,6 +92,12 @@ def test_an_ensemble_in_a_task_runs_on_other_slots_and_prints_in_order(cluster, 
     assert actual.report["nested: done"] >= 6
     assert (actual.report["submitted"], actual.report["executed"]) == (1, 1)
     assert "ran inline" not in actual.stderr
+
+
+def test_results_hold_the_very_strings_and_tuples_that_they_would_inline(cluster, tmp_path):
+    expected, actual = run_with_oracle(cluster.runner, tmp_path, {SCRIPT: PRELUDE + IDENTITIES})
+    assert_same(expected, actual)
+    assert actual.report["nested: done"] >= 1
 
 
 def test_waiting_tasks_that_outnumber_the_slots_all_end(tmp_path):

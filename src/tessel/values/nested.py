@@ -15,6 +15,7 @@ _OF_THE_PROCESS = {
     *("fileno", "fdopen", "pipe", "dup", "dup2", "mkstemp", "memfd_create", "stdin"),
     *("O_RDONLY", "O_WRONLY", "O_RDWR", "exec", "eval", "set_int_max_str_digits", "traps"),
     *("clear_flags", "set_default_printstyle", "masked_print_option", "addLevelName"),
+    *("pickle", "marshal", "allow_pickle"),
 }
 
 

@@ -11,6 +11,7 @@ watcher    timing the calls that run inline, and naming their lines
 outer      deciding where each call runs, and taking its result
 proofs     whether a call would find the same process elsewhere
 packing    a call as bytes, and what comes back
+originals  which object each string or tuple in a result is
 inner      running such a call, and proving that it did nothing else
 scout      the fork that looks ahead
 line       the outer task's line to the master

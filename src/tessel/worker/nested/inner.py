@@ -12,10 +12,10 @@ from typing import Any
 from tessel.ambient.installed import importing
 from tessel.intercept import variables
 from tessel.intercept.preload import loaded
-from tessel.values import arrays, codec, definitions
+from tessel.values import arrays, codec, definitions, literals
 from tessel.values.catalog import Body, catalog
 from tessel.values.members import mutable_objects
-from tessel.worker.nested import packing
+from tessel.worker.nested import originals, packing
 from tessel.worker.nested.packing import Head, NotPlain, Outcome
 from tessel.worker.programs import Program
 
@@ -84,14 +84,16 @@ class InnerRun:
         def refer(item: Any) -> None:
             packing.require_plain(item, allows_libraries=self.head.is_stateless)
 
-        encoding = codec.Encoding([result], refer)
+        marks = originals.marks_for(result, self._group(), self._program)
+        with literals.singling_out(marks):
+            encoding = codec.Encoding([result], refer)
         pieces, theirs = packing.pieces_of(encoding), codec.Encoding(self._group()).encoder
         own = [array for _, array in encoding.encoder.arrays]
         parts = arrays.overlapping([*own, *(array for _, array in theirs.arrays)])
         has_view = any(min(part) < len(own) <= max(part) for part in parts)
         if has_view or not {*map(id, theirs.objects)}.isdisjoint(map(id, encoding.encoder.objects)):
             raise NotPlain(_SHARES)
-        return b"".join(codec.encode_simple([result]) or pieces)
+        return b"".join(pieces if marks else codec.encode_simple([result]) or pieces)
 
     def _take_changes(self) -> bytes:
         """Put the written arrays' old items back. Everything must then be as it was."""

@@ -157,7 +157,8 @@ class Outer:
             printed, outcome = proofs.printed_by(answer.report), Outcome.load(answer.value)
             if outcome.advice:
                 raise NotPlain(outcome.advice)
-            result = packing.take(outcome, values, packing.written_positions(entrance))
+            positions = packing.written_positions(entrance)
+            result = packing.take(outcome, values, positions, self._context.program)
         except NotPlain as reason:
             if not entrance.is_proven:
                 entrance.advice = str(reason)
@@ -236,7 +237,7 @@ class Outer:
     def _give_in_scout(self, entrance: Entrance, values: tuple[Any, ...], key: bytes) -> bool:
         answer, positions = self._line.answers.get(key), packing.written_positions(entrance)
         if answer and answer.fate is Fate.DONE and not (done := Outcome.load(answer.value)).advice:
-            entrance.result.append(packing.take(done, values, positions))
+            entrance.result.append(packing.take(done, values, positions, self._context.program))
             return True
         written = [values[at] for at in positions if type(values[at]) is not Pending]
         with contextlib.suppress(Exception):

@@ -22,6 +22,7 @@ from tessel.values.by_class import ByClass
 from tessel.values.catalog import catalog
 from tessel.values.members import mutable_objects
 from tessel.values.modules import is_user_class
+from tessel.worker.nested import originals
 from tessel.worker.nested.entrances import Entrance
 from tessel.worker.programs import Program
 
@@ -165,10 +166,15 @@ def unpack(head: Head, inputs: list[Any]) -> list[Any]:
     return codec.decode(bytearray().join(pieces))
 
 
-def take(outcome: Outcome, values: tuple[Any, ...], positions: tuple[int, ...]) -> Any:
+def take(
+    outcome: Outcome, values: tuple[Any, ...], positions: tuple[int, ...], program: Program
+) -> Any:
     """Make a call's writes, and return its result. Raises NotPlain before any write."""
-    is_given = isinstance(outcome.result, int)
-    result = values[outcome.result] if is_given else codec.decode(outcome.result)[0]  # type: ignore[arg-type,index]
+    if isinstance(outcome.result, int):
+        result = values[outcome.result]
+    else:
+        with originals.restoring(group_of(values, program), program):
+            result = codec.decode(outcome.result)[0]
     if outcome.arrays:
         targets, changed = written_arrays(values, positions), codec.decode(outcome.arrays)[0]
         if not all(targets[at].flags.writeable for at in changed):
