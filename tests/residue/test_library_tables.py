@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
+from tests.support.scripts import NO_SCOUTS, SCRIPT, assert_same, run_with_oracle, write_files
 
 ORBIT = """
 present = {"ecc": 0.017, "tilt": 23.4}
@@ -73,6 +73,7 @@ def test_a_false_claim_gives_no_wrong_answer(cluster, tmp_path):
 
 def test_without_the_claim_calls_wait_and_a_notice_names_the_table(cluster, tmp_path):
     files = study(False, in_task="if leg: model.orbit['ecc'] += 1")
-    expected, outcome = run_with_oracle(cluster.runner, tmp_path, files)
+    # With scouts, the notice would come only once the waits have cost much.
+    expected, outcome = run_with_oracle(cluster.runner, tmp_path, files, env=NO_SCOUTS)
     assert_same(expected, outcome)
     assert "all hold orbit.present" in outcome.stderr
