@@ -31,6 +31,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Three million realistic tasks on 51,200 slots](three-million-realistic-tasks.md)
 - [Two terabytes on real machines](two-terabytes.md)
 - [Large states and histories stay on their nodes](states-that-stay.md)
+- [What a node pays for a step, and for a small file](what-a-node-pays.md)
 - [A reader of one file of a large folder](one-file-of-a-folder.md)
 
 ## Run-ahead
