@@ -72,6 +72,12 @@ def _stepping(label: str, steps: int, seconds: float, members: int = 1) -> Workl
     )
 
 
+def _folding(label: str, updates: int, field_bytes: int) -> Workload:
+    about = f"N updates of {field_bytes:,} bytes, which all wait for the first"
+    settings = {"field_bytes": field_bytes}
+    return Workload(f"folding-{label}", "folding", updates, about, settings, nodes=7, slots=2)
+
+
 def _summing(name: str, members: int, *, by_year: bool = False) -> Workload:
     total = "its year's row" if by_year else "one total"
     about = f"{members} members a slot, of N steps of 0.3 s that each add a 2 MB field to {total}"
@@ -179,6 +185,8 @@ GROUPS: dict[str, list[Workload]] = {
         _stepping("crowded", 10, 2.5, members=2),
         _summing("summing", 4), _summing("summing-by-year", 4, by_year=True),
         _summing("summing-once", 1),
+        _folding("13mb", 896, 13_000_000), _folding("1mb", 6400, 1_000_000),
+        _folding("2kb", 64_000, 2008),
         Workload("producers", "producers", 5120,
                  "N blocks of 1 MB, made ten times faster than read, in 256 MB of store",
                  {"seconds": 0.002}, up_options=("--store-size", "64MB")),
