@@ -40,6 +40,13 @@ def simulate(model: ReadFile, member, steps, folder: WriteDir):
             tessel.checkpoint()
 
 
+def time_steps(count):
+    with tempfile.TemporaryDirectory() as folder:
+        began = time.monotonic()
+        run_year("model", 0, count, folder)
+        return time.monotonic() - began
+
+
 def is_right(member):
     with tempfile.TemporaryDirectory() as plain:
         for _ in range(YEARS):
@@ -51,15 +58,15 @@ def is_right(member):
 
 source = Path(__file__).with_name("model.f90")
 subprocess.run(["gfortran", "-O2", "-o", "model", source], check=True)
-with tempfile.TemporaryDirectory() as trial:
-    began = os.times().children_user
-    run_year("model", 0, 10**6, trial)
-    steps = int(10**6 * SECONDS / YEARS / (os.times().children_user - began)) if BURNS else 1000
+cores, steps = len(os.sched_getaffinity(0)), 1000
+if BURNS:  # A core is slower while the others are busy.
+    with ThreadPoolExecutor(width := min(cores, MEMBERS)) as pool:
+        steps = int(10**6 * SECONDS / YEARS * width / sum(pool.map(time_steps, [10**6] * width)))
 tessel.sync([warm_up(number) for number in range(3 * MEMBERS)])
 print("start", MEMBERS * SECONDS, SECONDS, file=sys.stderr, flush=True)
 for member in range(MEMBERS):
     simulate("model", member, steps, Path(f"m{member}"))
 tessel.barrier()
 print("stop", file=sys.stderr, flush=True)
-with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+with ThreadPoolExecutor(cores) as pool:
     assert all(pool.map(is_right, range(MEMBERS))), "the answer is wrong"

@@ -31,8 +31,8 @@ class Study:
         write_files(self.folder, files)
         return expected
 
-    def start(self, runner, **how):
-        return runner.start(self.folder, env={"MARKS": str(self._marks)}, **how)
+    def start(self, runner, env=None):
+        return runner.start(self.folder, env={"MARKS": str(self._marks), **(env or {})})
 
     def await_stall(self, running, name="first"):
         """Return the worker's process id."""

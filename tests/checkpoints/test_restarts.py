@@ -13,6 +13,7 @@ from tessel.intercept.preload import loaded
 from tests.checkpoints.conftest import starts
 from tests.support.cases import read_table
 from tests.support.clusters import running_cluster
+from tests.support.machines import MPI_SETTINGS, Machines, require_machines
 from tests.support.scripts import CHECK, EMBEDDED, assert_same
 
 MODEL = """
@@ -247,3 +248,26 @@ for member in range(2):
         actual = running.finish()
     assert_same(expected, actual)
     assert starts(actual) == [3]
+
+
+def test_a_task_on_several_machines_goes_on_with_what_all_ranks_did(study, tmp_path):
+    require_machines()
+    source = """
+@task(nodes=2)
+def model(folder: ReadWriteDir):
+    for year in years(number_in(f"{folder}/year")):
+        step = f"r=$OMPI_COMM_WORLD_RANK; echo {year} >> {folder}/$r; echo {year} >> log$r"
+        first = "" if year else "; cat input$r >> log$r; rm input$r"
+        subprocess.run([*tessel.mpirun(2), "sh", "-c", step + first], check=True)
+        write(f"{folder}/year", year + 1)
+os.mkdir("run")
+model("run")
+"""
+    expected = study.write({"script.py": source, "input0": "a", "input1": "b"}, env=MPI_SETTINGS)
+    with Machines(tmp_path) as machines:
+        machines.start("a", "b", slots=1)
+        with study.start(machines.cluster.runner, env=MPI_SETTINGS) as running:
+            study.kill_worker(running)
+            actual = running.finish()
+    assert_same(expected, actual)
+    assert starts(actual) == [0, 3], actual.stderr

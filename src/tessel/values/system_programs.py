@@ -8,7 +8,9 @@ from tessel.values.software import installed_folders
 
 
 def is_installed(path: str) -> bool:
-    return path.startswith(tuple(os.path.join(each, "") for each in installed_folders()))
+    """What is in /dev/shm lasts no longer than its job, as the agent that starts ranks does."""
+    folders = tuple(os.path.join(each, "") for each in installed_folders())
+    return path.startswith(folders) and not path.startswith("/dev/")
 
 
 def build_of(path: str) -> str:

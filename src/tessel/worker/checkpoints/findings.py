@@ -13,7 +13,7 @@ from tessel.trees import sights
 from tessel.trees.sights import Shape, Sight, Viewer
 from tessel.trees.wildcards import matching
 from tessel.values import untracked
-from tessel.values.system_programs import build_of
+from tessel.values.system_programs import build_of, is_installed
 from tessel.worker.checkpoints.files import Refusal, Start
 from tessel.worker.files import logins, peeks
 from tessel.worker.files import table as flag
@@ -182,5 +182,6 @@ def _take_asked(sandbox: Sandbox, inodes: dict[str, tuple[int, int]]) -> dict[st
 
 def _software(rows: list[tuple[str, int, list[int]]]) -> list[Any]:
     """Return the builds of the installed programs that were run, and the logins' settings read."""
-    builds = [build_of(name[1:]) for name, *_ in rows if name.startswith(flag.RAN_INSTALLED + "/")]
+    ran = (name[1:] for name, *_ in rows if name.startswith(flag.RAN_INSTALLED + "/"))
+    builds = [build_of(path) for path in ran if is_installed(path)]
     return [builds, logins.digests([name for name, *_ in rows])]
