@@ -33,7 +33,7 @@ _libc = ctypes.PyDLL(None)
 _C_STDOUT = ctypes.c_void_p.in_dll(_libc, "stdout")
 _ADD_SEALS, _SEAL_SHRINK = 1033, 2
 _MAX_COPIED_BYTES = 2**20  # Between calls.
-#: The events of a forked process that outlive it, line by line.
+#: The events of a forked process or a helper that outlive it, line by line.
 _LASTING = ("log",)
 _OF_FILLS = "filling", "filled", "cleared", "recursing", "made", "owning"
 
@@ -125,6 +125,15 @@ class Capture:
         """Return the pieces of what the running call has printed, and keep them."""
         self._flush_c(_C_STDOUT)
         return self._pieces(self._position())
+
+    def take_lasting(self) -> bytes:
+        """The same with no call to answer for it, so of the events only those that last."""
+        if not (printed := self.take()):
+            return b""
+        pieces = marshal.loads(printed)
+        return marshal.dumps(
+            [b"" if type(p) is tuple and p[0] not in _LASTING else p for p in pieces], 2
+        )
 
     def _merge(self, length: int) -> list[Any]:
         pieces = self._pieces(length)
