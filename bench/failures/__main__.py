@@ -33,7 +33,7 @@ class Case:
     nodes: int = 8
     slots: int = 4
     slow: int = 0
-    fault_at: float = 0.0
+    fault_at: float = 0.0  #: Seconds, or if under 1, a part of the time with no fault.
     deaths: int = 0  #: Their disks go too. With none, the fault kills the script and its master.
     are_replaced: bool = False
     script: str = "study.py"
@@ -46,10 +46,10 @@ CASES = {
     "slow-tours": Case("256 10 2 0.3", slots=16, slow=1),
     "quarter": Case("256 12 2 0.5 files", nodes=16, fault_at=50, deaths=4, are_replaced=True),
     "script": Case("32 1 30 0", fault_at=24),
-    "late": Case("32 30 30", fault_at=24, deaths=1, script="long_wave.py"),
-    "late-saved": Case("32 30 30 saves", fault_at=24, deaths=1, script="long_wave.py"),
+    "late": Case("32 30 30", fault_at=0.8, deaths=1, script="long_wave.py"),
+    "late-saved": Case("32 30 30 saves", fault_at=0.8, deaths=1, script="long_wave.py"),
     "saved": Case("32 30 30 saves", script="long_wave.py"),
-    "late-narrow": Case("4 30 30 saves", 4, 1, fault_at=24, deaths=1, script="long_wave.py"),
+    "late-narrow": Case("4 30 30 saves", 4, 1, fault_at=0.8, deaths=1, script="long_wave.py"),
 }
 
 
@@ -84,7 +84,8 @@ class Rig:
                     began, (work, longest) = time.monotonic(), map(float, line.split()[1:])
                     least = max(work / case.nodes / case.slots, longest)
                     if case.fault_at:
-                        threading.Timer(case.fault_at, self._strike, [script]).start()
+                        seconds = case.fault_at * (least if case.fault_at < 1 else 1)
+                        threading.Timer(seconds, self._strike, [script]).start()
                 elif line.startswith("stop"):
                     wall = time.monotonic() - began
                 elif not line.startswith("start"):

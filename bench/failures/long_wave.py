@@ -1,14 +1,14 @@
 """One wave of a Fortran model, checked: python long_wave.py MEMBERS YEARS SECONDS [FLAG ...]
 
 With `saves`, each member takes a checkpoint a year. With `burn` the model computes for all of a
-year's time, and otherwise the task sleeps for most of it.
+year's time, and otherwise the task sleeps for most of it. A computing member's length is what
+it takes with no Tessel, while all others run too.
 """
 
-import filecmp
 import os
+import statistics
 import subprocess
 import sys
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -40,33 +40,25 @@ def simulate(model: ReadFile, member, steps, folder: WriteDir):
             tessel.checkpoint()
 
 
-def time_steps(count):
-    with tempfile.TemporaryDirectory() as folder:
-        began = time.monotonic()
-        run_year("model", 0, count, folder)
-        return time.monotonic() - began
-
-
-def is_right(member):
-    with tempfile.TemporaryDirectory() as plain:
-        for _ in range(YEARS):
-            run_year("model", member, steps, plain)
-        names = os.listdir(plain)
-        same, _, _ = filecmp.cmpfiles(plain, f"m{member}", names, shallow=False)
-        return sorted(same) == sorted(os.listdir(f"m{member}")) == sorted(names)
+def run_plainly(member, years, steps, folder):
+    """Return the seconds that it takes with no Tessel."""
+    os.makedirs(folder)
+    began = time.monotonic()
+    for _ in range(years):
+        run_year("model", member, steps, folder)
+    return time.monotonic() - began
 
 
 source = Path(__file__).with_name("model.f90")
 subprocess.run(["gfortran", "-O2", "-o", "model", source], check=True)
-cores, steps = len(os.sched_getaffinity(0)), 1000
-if BURNS:  # A core is slower while the others are busy.
-    with ThreadPoolExecutor(width := min(cores, MEMBERS)) as pool:
-        steps = int(10**6 * SECONDS / YEARS * width / sum(pool.map(time_steps, [10**6] * width)))
+steps = int(10**6 * SECONDS / YEARS / run_plainly(0, 1, 10**6, "trial")) if BURNS else 1000
+with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+    times = pool.map(lambda m: run_plainly(m, YEARS, steps, f"plain/m{m}"), range(MEMBERS))
+    length = statistics.median(times) if BURNS else SECONDS
 tessel.sync([warm_up(number) for number in range(3 * MEMBERS)])
-print("start", MEMBERS * SECONDS, SECONDS, file=sys.stderr, flush=True)
+print("start", MEMBERS * length, length, file=sys.stderr, flush=True)
 for member in range(MEMBERS):
-    simulate("model", member, steps, Path(f"m{member}"))
+    simulate("model", member, steps, Path(f"waved/m{member}"))
 tessel.barrier()
 print("stop", file=sys.stderr, flush=True)
-with ThreadPoolExecutor(cores) as pool:
-    assert all(pool.map(is_right, range(MEMBERS))), "the answer is wrong"
+assert not subprocess.run(["diff", "-r", "plain", "waved"]).returncode, "the answer is wrong"
