@@ -147,6 +147,12 @@ LOOPS = {
                 x = model(member, x, counts=year == 2)
                 print(member, year, x)
         """,
+    "steps each member by its last result, from the first step": """
+        for member in range(WAITS, MEMBERS):
+            x = 0.0
+            for step in range(8):
+                x = float(model(member, x + step))
+        """,
     "is nested": """
         for scenario in range(MEMBERS // 2):
             for member in range(2 * scenario, 2 * scenario + 2):

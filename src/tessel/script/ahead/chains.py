@@ -1,0 +1,101 @@
+"""Guessing from its text that each turn of a loop needs the last one's results.
+
+Scouts would find that out too, but only after two turns, for which the slots run wrong calls. So an
+inner loop such as a member's Newton steps counts as a chain from the start. It is tried again like
+any other chain if that leaves slots idle.
+"""
+
+import ast
+from collections.abc import Iterable
+
+from tessel.usercode.gating import sources, turns
+from tessel.usercode.gating.syntax import walk
+
+
+def seems_chained(file: str, loop: turns.Loop) -> bool:
+    return loop.start in _chained_loops(file)
+
+
+@sources.of_recent_text
+def _chained_loops(file: str) -> set[turns.Position]:
+    return find(sources.tree_of(file))
+
+
+def find(tree: ast.AST) -> set[turns.Position]:
+    """Return the loops whose first call gets a variable that hangs on the last turn's results."""
+    nodes = walk(tree)
+    tasks = _tasks_among([node for node in nodes if type(node) is ast.FunctionDef])
+    loops = (node for node in nodes if isinstance(node, ast.For | ast.While))
+    return {(loop.lineno, loop.col_offset) for loop in loops if _Flow(tasks).is_chain(loop)}
+
+
+def _tasks_among(functions: list[ast.FunctionDef]) -> set[str]:
+    """Return the names of the tasks, and of the functions that lead to one."""
+    names = {f.name for f in functions if any("task" in ast.unparse(d) for d in f.decorator_list)}
+    callees = [(each.name, set(map(_callee, walk(each)))) for each in functions]
+    while more := {name for name, called in callees if called & names} - names:
+        names |= more
+    return names
+
+
+def _callee(node: ast.AST) -> str:
+    function = node.func if type(node) is ast.Call else None
+    return getattr(function, "id", None) or getattr(function, "attr", "")
+
+
+def _names(nodes: Iterable[ast.AST], use: type[ast.expr_context]) -> set[str]:
+    return {node.id for node in nodes if type(node) is ast.Name and type(node.ctx) is use}
+
+
+class _Flow:
+    """Follows results through plain variables. An item, `states[m]`, may be a member's own."""
+
+    def __init__(self, tasks: set[str]) -> None:
+        self._tasks, self._results = tasks, set[str]()
+        self._first_needs_result: bool | None = None
+
+    def is_chain(self, loop: ast.For | ast.While) -> bool:
+        for _ in range(2):
+            self._first_needs_result = None
+            self._results -= _names(walk(getattr(loop, "target", ast.Pass())), ast.Store)
+            self._follow(loop.body, is_decided=False, is_sure=True)
+        return bool(self._first_needs_result)
+
+    def _follow(self, body: list[ast.stmt], *, is_decided: bool, is_sure: bool) -> None:
+        """Results decide whether it runs if `is_decided`, and each turn runs it if `is_sure`."""
+        for node in body:
+            if isinstance(node, ast.Try):
+                self._follow(node.body, is_decided=is_decided, is_sure=is_sure)
+                rest = [line for each in node.handlers for line in each.body] + node.orelse
+                self._follow(rest, is_decided=is_decided or self._calls_in(node), is_sure=False)
+            elif isinstance(node, ast.With):
+                self._follow(node.body, is_decided=is_decided, is_sure=is_sure)
+            elif isinstance(node, ast.If | ast.While | ast.For):
+                head = node.iter if isinstance(node, ast.For) else node.test
+                is_result = self._take(head, is_decided=is_decided, is_sure=False)
+                self._results -= _names(walk(getattr(node, "target", ast.Pass())), ast.Store)
+                is_run = is_sure and isinstance(node, ast.For)
+                self._follow(node.body, is_decided=is_result, is_sure=is_run)
+                self._follow(node.orelse, is_decided=is_result, is_sure=False)
+            elif not isinstance(node, ast.FunctionDef | ast.ClassDef):
+                is_replaced = is_sure and not isinstance(node, ast.AugAssign)
+                self._take(node, is_decided=is_decided, is_sure=is_replaced)
+
+    def _take(self, node: ast.AST, *, is_decided: bool, is_sure: bool) -> bool:
+        """Note what a statement or a test binds. Return whether that hangs on results."""
+        parts = walk(node)
+        calls = [part for part in parts if _callee(part) in self._tasks]
+        if calls and self._first_needs_result is None:
+            given = _names([part for call in calls for part in walk(call)], ast.Load)
+            self._first_needs_result = bool(given & self._results)
+        is_result = bool(is_decided or calls or _names(parts, ast.Load) & self._results)
+        own = [n for part in parts if type(part) is ast.comprehension for n in walk(part.target)]
+        bound = _names(parts, ast.Store) - _names(own, ast.Store)
+        if is_result:
+            self._results |= bound
+        elif is_sure:
+            self._results -= bound
+        return is_result
+
+    def _calls_in(self, node: ast.AST) -> bool:
+        return any(_callee(part) in self._tasks for part in walk(node))

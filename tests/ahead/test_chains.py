@@ -1,0 +1,56 @@
+"""Which loops' text says that each turn needs the last."""
+
+import ast
+
+import pytest
+
+from tessel.script.ahead.chains import find
+
+PRELUDE = """\
+for t in steps:
+{}
+@tessel.task(cores=2)
+def model(*args): ...
+def misfit(x): return float(model(x))
+def report(*args): print(*args)
+"""
+
+
+def is_chain(body):
+    text = PRELUDE.format("\n".join(f" {line}" for line in body.split(";")))
+    return (1, 0) in find(ast.parse(text))
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "x = float(model(t, x))",
+        "r = model(x);x -= r / 2",
+        "y = x + draw();q = misfit(y);if draw() < q - p:; x, p = y, q",
+        "mid = (low + high) / 2;if model(mid) > 0:; low = mid;else:; high = mid",
+        "try:; print(model(dt)); break;except ValueError:; dt /= 2",
+        "scores = [model(best + d) for d in steps];best = pick(scores)",
+        "with timer():; x = self.model(x).mean()",
+    ],
+)
+def test_a_first_call_that_gets_what_hangs_on_results_makes_a_chain(body):
+    assert is_chain(body)
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "states[t] = model(states[t])",
+        "x = start(t);x = model(x);x = model(x)",
+        "t = model(t)",
+        "best = max(best, model(t));report(best)",
+        "r = model(t);if r > best:; best = r; model(best)",
+        "print(model(count));count += 1",
+        "x = start(t);for year in years:; x = float(model(x))",
+        "for m in members:; x = start(m); for year in years:;  x = model(x)",
+        "parts = [model(t, k) for k in ks];print([float(k) for k in parts])",
+        "for k in ks:; parts.append(model(k));for k in parts:; k = float(k)",
+    ],
+)
+def test_nothing_else_does(body):
+    assert not is_chain(body)
