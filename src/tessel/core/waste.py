@@ -26,6 +26,9 @@ class Waste:
         self.guess_seconds: defaultdict[tuple[int, int], float] = defaultdict(float)
         self.guessed: dict[tuple[int, int], int] = {}
         self.done_guess_seconds = 0.0  #: Of those that had ended, and so had counted as useful.
+        #: By site, for calls inside tasks: the core-seconds of those that gave their results, and
+        self.inner_seconds: defaultdict[int, float] = defaultdict(float)
+        self.lent_seconds: defaultdict[int, float] = defaultdict(float)  #: of their tasks' waits.
 
     def on_trial(self, task: int, seconds: float) -> None:
         site, kind = self._graph.tasks.site[task], self._graph.tasks.kind[task]
