@@ -147,6 +147,12 @@ LOOPS = {
                 x = model(member, x, counts=year == 2)
                 print(member, year, x)
         """,
+    "steps each member by its last result, from the first step": """
+        for member in range(WAITS, MEMBERS):
+            x = 0.0
+            for step in range(8):
+                x = float(model(member, x + step))
+        """,
     "is nested": """
         for scenario in range(MEMBERS // 2):
             for member in range(2 * scenario, 2 * scenario + 2):
@@ -189,6 +195,14 @@ LOOPS = {
         for member in range(MEMBERS):
             advance(member, state := np.zeros(1 + member), "out.txt")
             print(state, member % 3 or np.loadtxt("out.txt"))
+        """,
+    "makes and removes one folder": """
+        import shutil
+        for member in range(MEMBERS):
+            os.mkdir("run")
+            advance(member, np.zeros(2), "run/out.txt")
+            print(np.loadtxt("run/out.txt"))
+            shutil.rmtree("run")
         """,
     "is a comprehension": """
         print([float(model(member)) for member in range(MEMBERS)])
