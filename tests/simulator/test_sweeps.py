@@ -91,6 +91,20 @@ def test_sweeps_grow_rare_if_no_replay_suits_them(tally, tmp_path):
     assert not tally["swept"] and tally["sweeps"] <= 8
 
 
+@pytest.mark.parametrize(("room", "length"), [(10**6, BATCHES), (175_000, 18)])
+def test_replays_with_no_home_go_in_one_unit_that_fits(room, length, monkeypatch, tmp_path):
+    def plan_unit(self, replays, plan_unit=sweeps.Sweeps.plan_unit):
+        seen.append(len(replays))
+        return plan_unit(self, replays)
+
+    seen = []
+    monkeypatch.setattr(homes.Homes, "_has_large_logs", lambda *_: False)
+    monkeypatch.setattr(sweeps, "_MOST_SMALL_BYTES", room)
+    monkeypatch.setattr(sweeps.Sweeps, "plan_unit", plan_unit)
+    play_calmly(sums(0, late=0), tmp_path)
+    assert seen[0] == length
+
+
 def test_lanes_that_commit_without_one_that_gave_up_are_caught(monkeypatch, tmp_path):
     def on_ran(self, host, message, on_ran=dispatch.Dispatcher.on_ran):
         if unit := self.units.get(message.unit):

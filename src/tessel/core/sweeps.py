@@ -32,6 +32,7 @@ _LEAST_ROUNDS = 4  # Of the hosts, however long that takes. In the first, most l
 _FIRST_BYTES_A_HOST, _MOST_REPLAYS = 2**31, 512
 _ENOUGH_LANES = 32  # With fewer hosts, each has several.
 _LEAST_SMALL, _MOST_SMALL = 16, 256  # Replays in a unit, if their logs are small.
+_MOST_SMALL_BYTES = 64 * 2**20  # Its node fetches them all first.
 _PATIENCE_SECONDS, _SLOWEST_BYTES_A_SECOND = 10.0, 50e6
 _LONGEST_PAUSE = 1024
 
@@ -140,8 +141,9 @@ class Sweeps:
         graph, replays, alone = self._graph, [head], self._planner.alone
         if graph.tasks.kind[head] not in self._whole or head in alone or head >= FAR:
             return None
+        room = _MOST_SMALL_BYTES
         while len(replays) < _MOST_SMALL and (link := self._homes.next_link(replays[-1])):
-            if link in alone:
+            if link in alone or (room := room - self._bytes_of(link)) < 0:
                 break
             replays.append(link)
         if len(replays) < _LEAST_SMALL:
@@ -155,10 +157,14 @@ class Sweeps:
         plan.body.is_sweep = True
         return plan
 
+    def _bytes_of(self, replay: int) -> int:
+        logs = filter((0).__lt__, self._graph.inputs(replay)[1:])
+        return sum(gather(self._graph.versions.size, logs))
+
     def _record_of(self, replay: int) -> _Record:
-        graph, logs = self._graph, self._graph.inputs(replay)[1:]
-        if (kind := graph.tasks.kind[graph.versions.producer[logs[0]]]) not in self._records:
-            batches = _FIRST_BYTES_A_HOST // max(1, sum(gather(graph.versions.size, logs)))
+        graph, log = self._graph, self._graph.inputs(replay)[1]
+        if (kind := graph.tasks.kind[graph.versions.producer[log]]) not in self._records:
+            batches = _FIRST_BYTES_A_HOST // max(1, self._bytes_of(replay))
             most = max(2, batches) * len(self._placement.usable)
             self._records[kind] = _Record(min(most, _MOST_REPLAYS))
         return self._records[kind]

@@ -63,8 +63,10 @@ class Parts:
     @property
     def are_alike(self) -> bool:
         """Whether the cell's logs could all be replayed on the same parts, and those would fit."""
-        are_alike = min(self.reaches) >= 0 or (set(self.reaches) == {EACH} and self._link.has_slabs)
-        return are_alike and _ROOM_OVER_SPLIT * self._bytes <= self._link.room[1]
+        are_rows = min(self.reaches) >= 0
+        are_alike = are_rows or set(self.reaches) == {EACH}
+        would_fit = are_alike and _ROOM_OVER_SPLIT * self._bytes <= self._link.room[1]
+        return would_fit and (are_rows or self._link.has_slabs)
 
     def suit_a_sweep(self, count: int) -> bool:
         """Whether the cell's first so many logs do."""
