@@ -32,3 +32,13 @@ In its first minute the 2 TB job sent 1.6 GB/s, where its logs are 0.9. A dump o
 [loan](bounds-in-bytes.md) was taken up only once every function that uses it had run, and the sum first runs in year 6. By then 3,700 members can have been dealt. The small trials hid it, since they began to tour late.
 
 Dealing fewer chains until then would spoil the turns of a job of two waves. Instead, a function that adds to a large sum is presumed to keep its paths to itself. If it does not, the loans are returned, as for any function that names a path only sometimes.
+
+The same run spent 0.25 s of a slot on each step besides its sleep, on cores that were 65% busy. So CPU time counted about threefold, and the state's round trip between turns was the largest part:
+13 MB written to a new file, hashed twice, mapped, and copied page by page as the step changed it. Now, if a state is over 1 MB for each second of its step, the node *joins* the turns that the chain could take in a row,
+up to 15 s, and the state stays in the worker. Workers took 37 ms a step, where a run before it had 54. Those are single runs of short jobs on busy cores, and of different sizes.
+The cost is that a result which the script starts to wait for, and another job that wants the core, can wait for the rest of those 15 s.
+
+Near the end, a state was stored each time that the time left halved. Now it is also held for 2 s for each MB, which is 26 s here.
+
+**A fault of the deferral,** found by reading: the master judges a node's pace by the turns in its legs, and deferred ones were missing. A sound node might have been rested.
+Legs now count them, and are sent as often as before, even if empty.

@@ -161,6 +161,11 @@ def test_a_step_with_other_news_ends_its_chain(run, cluster, trouble):
     run(cluster, trouble)
 
 
+@pytest.mark.parametrize("trouble", ["raises", "writes"])
+def test_so_does_one_whose_state_stays_in_its_worker(run, cluster, trouble):
+    run(cluster, trouble, script=SCRIPT.replace("get(member % 10, 300)", "get(0, 40_000)"))
+
+
 def test_steps_hand_files_of_any_size_to_later_turns(run, cluster):
     assert list(run(cluster, "none", script=RESTARTS).values()) == [1] * 12 * YEARS
 

@@ -11,6 +11,7 @@ from tessel.core.commits import Commits
 from tessel.core.tables import DONE
 from tessel.core.undeclared import trust
 from tessel.node import tours as node_tours
+from tessel.node.session import Session
 from tessel.protocol.nodes import Cause, Returned
 from tests.simulator.calm import CORES, LIFTED, NODES, READER, STEP, Script, members, play
 from tests.simulator.faults import Faults
@@ -90,6 +91,7 @@ def story(tmp_path):
 
 @pytest.mark.parametrize(("size", "limit"), [(20, 16), (30_000, 46), (300_000, 46)])
 def test_a_finished_step_is_soon_durable(story, size, limit, monkeypatch):
+    monkeypatch.setattr(node_tours, "_CHEAP_BYTES_IF_UNSURE", 10_000)  # So that turns are joined.
     monkeypatch.setattr(trust, "_CALLS", 16)
     story.begin(18, 30, size)
     state, waits = story.world.run.master.graph.tasks.state, []
@@ -294,6 +296,17 @@ def test_a_large_state_is_not_stored_for_other_chains_news(monkeypatch):
     deferred = stored_outputs(job(), 1)
     monkeypatch.setattr(node_tours, "_DEFERRED_BYTES", 10**9)
     assert deferred < 0.7 * stored_outputs(job(), 1)
+
+
+def test_a_state_that_is_never_cheap_stays_in_its_worker(monkeypatch):
+    monkeypatch.setattr(trust, "_CALLS", 16)
+    script, book = members(0, 7 * SLOTS, 5, uneven(0.5), sizes=(2**20, 20)), Session._book_turn
+    with (
+        mock.patch.object(Session, "_book_turn", autospec=True, side_effect=book) as spy,
+        touring(),
+    ):
+        assert script.work / SLOTS / play(script)[0] > 0.9
+    assert SLOTS < spy.call_count < 0.6 * 7 * SLOTS * 5
 
 
 def test_a_long_reader_of_a_large_file_stays_in_its_chain(monkeypatch):

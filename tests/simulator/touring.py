@@ -42,6 +42,7 @@ def eagerly():
     times = {"_SHORTEST_LINK_SECONDS": 0.0, "_QUIET_SECONDS": 0.005, "_BALANCE_SECONDS": 0.01}
     counts = {"_LEAST_LINKS": 2, "_MOST_LINKS": 9, "_CORES_A_CHAIN": 1, "_CHAINS_A_CORE": 3}
     deferring = {"_DEFERRED_BYTES": 4000, "_DEFERRED_BYTES_A_SECOND": 20_000}
+    deferring |= {"_CHEAP_BYTES_IF_UNSURE": 20_000, "_JOINED_SECONDS": 0.3}
     with (
         touring(**times, **counts, _LARGE_BYTES=8000) as tally,
         mock.patch.multiple(node_tours, SHARED_BYTES=2000, _LARGE_HOLD_SECONDS=0.5, **deferring),

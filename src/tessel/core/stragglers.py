@@ -48,12 +48,17 @@ class Stragglers:
         self._resting: dict[Host, None] = {}
         self._laps: dict[Host, _Lap] = {}
         self._latest: dict[Host, tuple[float, float]] = {}  # Ended laps: their rates and seconds.
+        self._deferred: dict[Host, dict[int, int]] = {}  # As of its latest leg.
         self._look_at = 0.0
 
     def on_leg(self, host: Host, leg: Leg, now: float) -> None:
         """Only a leg ends a lap, since finished turns wait for one."""
+        graph, seconds, before = self._graph, self._estimates.seconds, self._deferred.pop(host, {})
+        if leg.deferred:
+            self._deferred[host] = leg.deferred
         if (lap := self._lap_of(host)) and self._is_full(host):
-            graph, seconds = self._graph, self._estimates.seconds
+            lap.work += sum(seconds[kind] * count for kind, count in leg.deferred.items())
+            lap.work -= sum(seconds[kind] * count for kind, count in before.items())
             kinds = gather(graph.tasks.kind, gather(graph.versions.producer, leg.tickets))
             lap.work += sum(map(seconds.__getitem__, kinds))
             links = max(_LEAST_LINKS, _LEAST_TURNS / lap.cores)
@@ -63,6 +68,7 @@ class Stragglers:
     def on_lost(self, host: Host, now: float) -> None:
         """Once may happen to any node."""
         self._resting.pop(host, None)
+        self._deferred.pop(host, None)
         self._forget(now)
         if host.member.name in self._troubled_since:
             self._rest(host.member.name, now)

@@ -48,3 +48,4 @@ class Leg(Message):
     given_back: list[int]  #: Tickets of calls that have not run.
     work: float  #: The core-seconds that the node has left,
     longest: float  #: and the seconds of the longest chain that waits for a core.
+    deferred: dict[int, int]  #: By kind: how many calls have run, and are in no leg yet.
