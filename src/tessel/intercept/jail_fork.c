@@ -13,7 +13,9 @@
 #include "table.h"
 
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 /* Programs that are not Python load this library too. */
 #pragma weak PyOS_AfterFork_Child
@@ -197,4 +199,35 @@ pid_t tessel_jail_fork(const Plan *plan) {
         give_up_scout(plan);
     PyOS_AfterFork_Child();
     return 0;
+}
+
+/* A worker has its table mapped for Python too. That is large, and a copy would fill it. */
+static void blank_if_table(const char *row, void *context) {
+    unsigned long start, end;
+    if (strstr(row, "/memfd:tessel-view-") && sscanf(row, "%lx-%lx", &start, &end) == 2)
+        RAW(mmap, start, end - start, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+}
+
+/* A task's scout, which keeps one descriptor and can only compute; see `tessel.worker.nested`. Its end
+ * sends no signal, so the task's own waits for children do not find it. */
+pid_t tessel_fork_to_compute(int kept) {
+    PyOS_BeforeFork();
+    pid_t child = KERNEL(clone, 0);
+    if (child) {
+        PyOS_AfterFork_Parent();
+        return child;
+    }
+    leave_table();
+    each_mapping(0, blank_if_table, NULL);
+    yield_to_script();
+    if (blank_descriptors((int[]){kept, -1}) < 0 || detach_mappings() < 0 ||
+        KERNEL(prctl, PR_SET_DUMPABLE, 0) < 0 || confine_to_computing() < 0)
+        RAW(exit_group, 1);
+    PyOS_AfterFork_Child();
+    return 0;
+}
+
+void tessel_end_fork(pid_t child) {
+    RAW(kill, child, SIGKILL);
+    while (RAW(wait4, child, NULL, __WALL, NULL) == -EINTR) {}
 }
