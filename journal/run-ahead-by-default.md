@@ -13,6 +13,9 @@ Five of 5,700 tests failed with it on. The gate could see none of them.
 | Plain arithmetic has no hook | `math.sin` counted as a possible task. | It does not. |
 | Peak of stored scratch; `tessel cost` with no lost time | Both figures were true: attempts store, and one that ends at an untracked file is lost time. | Those two tests turn it off. |
 
+A test that passes once may only have won its race with a scout. So the suite ran again with each spine forked at once, and given 0.4 s of head start. Two of 5,858 failed.
+One expected advice on a wait, which is put off while there are scouts, and now turns them off. The other's own hook deadlocked in the thread that shows files.
+
 **The notice that there are no scouts** came at the first wait in any loop. So a script with a thread was told that its loop was serial, though that only
 collected results, and every user of an older kernel would have had the line in most runs. It now comes with the advice on a wait, once that has cost much.
 
@@ -25,9 +28,14 @@ A called function lowered a hard limit and set a handler, but only for arguments
 | Retire a worker once its attempt is known to be wasted | That is known only when the script passes the place, and the worker has run other calls by then. Not built. |
 | Keep calls off workers that have run attempts | Most results of such a loop are adopted attempts, which would still meet the state. Not built. |
 | Adopt nothing that ran after a wasted attempt in its worker | Each wrong guess would void a wave. Not built. |
-| **Retire it at once if the attempt has changed a limit, a handler or its priority** | Such a task gets a new worker for each attempt. Others pay nothing, since the worker compared those already. |
+| **Retire it at once if the attempt has changed a limit, a handler or its priority** | Such a task gets a new worker for each attempt: 160 of 0.2 s on 16 slots took 3.3 s for 2.7, twice. Others pay nothing, since the worker compared those already. |
 
 What compiled code changes unseen, only for arguments that the script never passes, can still stay behind. `docs/limits.md` says so.
+
+## A loop that only collects results
+
+Its first long wait loads the scouts' code, and may fork one in vain. Collecting 5,000 empty calls took 0.26 to 0.50 s, for 0.27 to 0.41 with run-ahead off, in four pairs of runs.
+With the four cores overloaded, six pairs took 3.3 to 9.1 s, for 2.3 to 3.7. That was not traced.
 
 ## Other ways of avoiding a wait
 
