@@ -183,6 +183,17 @@ def test_later_changes_of_files_go_back(notebook, how, tmp_path):
     assert how == "hang" or (tmp_path / "others/old").read_text() == "other"
 
 
+def test_an_interrupt_just_after_the_last_line_is_not_lost(notebook):
+    request = notebook.start("""
+        import functools, signal
+        interrupt = functools.partial(signal.raise_signal, signal.SIGINT)
+        get_ipython().events.register("post_execute", interrupt)
+        result = advance(0, "hang")
+    """)
+    cell = notebook.finish(request)
+    assert cell.error == "KeyboardInterrupt" and "has cancelled" in cell.stderr
+
+
 def test_a_handler_of_the_interrupt_keeps_its_work(notebook, tmp_path):
     cell = """
         try:

@@ -118,7 +118,9 @@ class Cells:
             return  # A call has raised it meanwhile.
         waited = time.monotonic() - self._put_off[0] if self._put_off else 0.0
         with hooks.unwatched:
-            is_safe = _may_interrupt(frame, is_overdue=waited > _PATIENCE_SECONDS)
+            is_safe = _may_interrupt(
+                frame, is_overdue=waited > _PATIENCE_SECONDS, is_end_due=self._session.is_cell_busy
+            )
         if is_safe:
             self._interrupt()
         if self._put_off is None:
@@ -149,8 +151,11 @@ def _is_main_thread() -> bool:
     return threading.current_thread() is threading.main_thread()
 
 
-def _may_interrupt(frame: FrameType | None, *, is_overdue: bool) -> bool:
-    """Say whether the user's code is nearer than Tessel's, or Tessel's is simply waiting."""
+def _may_interrupt(frame: FrameType | None, *, is_overdue: bool, is_end_due: bool) -> bool:
+    """Say whether the user's code is nearer than Tessel's, or Tessel's is simply waiting.
+
+    Between a cell's last line and its end, IPython would swallow the interrupt, or skip that end.
+    """
     # Python 3.11 gives some loops' jumps no line, and IPython cannot show such a traceback.
     is_unsafe = frame is not None and frame.f_lineno is None
     while frame is not None and not sources.is_users(frame.f_code.co_filename):
@@ -160,4 +165,4 @@ def _may_interrupt(frame: FrameType | None, *, is_overdue: bool) -> bool:
             return False  # Calls, or half a message, would be lost.
         is_unsafe = is_unsafe or is_tessel_file(frame.f_code.co_filename)
         frame = frame.f_back
-    return is_overdue or not is_unsafe
+    return is_overdue or not (is_unsafe or (frame is None and is_end_due))
