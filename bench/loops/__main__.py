@@ -35,7 +35,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as folder:
         commands = _shapes() if given.shapes else _scripts(given, Path(folder))
         if given.later:
-            commands = {script.stem: [str(script)] for script in sorted(LATER.glob("*.py"))}
+            commands = {script.stem: [str(script)] for script in sorted(given.later.glob("*.py"))}
         chosen = {name: commands[name] for name in commands if name.startswith(tuple(given.names))}
         if not chosen:
             parser.error("there is no such script")
@@ -84,7 +84,8 @@ def _line_by_line(words: list[str], given: argparse.Namespace) -> tuple[runs.Ans
     said = dict(re.findall(r"^(work|path) ([\d.]+)$", run.stderr, re.MULTILINE))
     if given.later:
         row = rf"^\| {Path(words[0]).name} \| \d+ \| (?P<work>\S+) \| (?P<path>\S+) "
-        said = next(re.finditer(row, (LATER / "README.md").read_text(), re.MULTILINE)).groupdict()
+        table = (given.later / "README.md").read_text()
+        said = next(re.finditer(row, table, re.MULTILINE)).groupdict()
     return run.answer, max(float(said["work"]) / given.slots, float(said["path"]))
 
 
@@ -129,7 +130,9 @@ def _parser() -> argparse.ArgumentParser:
     add("--size", choices=["small", "medium"], default="medium")
     add("--times", type=int, default=1, metavar="K", help="multiplies the medium size's members")
     add("--shapes", action="store_true", help="time the functions of shapes/shapes.py instead")
-    add("--later", action="store_true", help="time the scripts of later/ instead")
+    for folder in (LATER, LATER.with_name("latest")):
+        text = f"time the scripts of {folder.name}/ instead"
+        add(f"--{folder.name}", action="store_const", dest="later", const=folder, help=text)
     add("--without-scouts", action="store_true", help="turn run-ahead off")
     add("--memory", action="store_true", help="also measure that of the script and its scouts")
     add("--timeline", action="store_true", help="also show the busy slots in each second")
