@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from tessel.protocol.ahead import FAR, INNER
-from tessel.protocol.nested import Answer, Await, Fate, InnerCall, Leave, Offer, Withdraw
+from tessel.protocol.nested import Answer, Await, Fate, InnerCall, Leave, Offer, Started, Withdraw
 from tessel.protocol.nodes import Cause, Returned
 from tessel.protocol.work import Body, Corrupt, Finished, Outcome, Part
 from tessel.store.parts import checksum
@@ -33,7 +33,7 @@ class NestingWorkers(nodes.Workers):
     def feed(self, unit, feed):
         if isinstance(feed, Answer):
             self._answers[unit].setdefault(feed.key, feed)
-        else:
+        elif not isinstance(feed, Started):
             super().feed(unit, feed)
 
     def _run(self, unit, work):
@@ -59,15 +59,16 @@ class NestingWorkers(nodes.Workers):
             self._ask(unit, Offer(call.ticket, inner, [part] * (key is keys[0])))
         for key in keys[: random.choice([2, 4, 4])]:  # The others were wrong guesses.
             yield random.choice([0.001, 0.03])
+            if random.random() < 0.2:
+                self._ask(unit, Withdraw([key]))
+                continue
             if key not in answers:
-                self._ask(unit, Await(key, random.random() < 0.7))
+                self._ask(unit, Await(key))
             while key not in answers and not self._session.has_ended:
                 yield 0.005
             if answer := answers.get(key):
                 assert answer.fate is not Fate.DONE or answer.value == value_of(key)
                 seen[answer.fate] += 1
-        if random.random() < 0.2:
-            self._ask(unit, Withdraw("inner"))
         self._ask(unit, Leave())
 
     def _run_inner(self, unit, body, work):

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from tessel.node.cores import Booking, Cores, Tenant
 from tessel.protocol.framing import Message
-from tessel.protocol.nested import Answer, Asked, FromMaster, Leave, Lend, Request, Rush
+from tessel.protocol.nested import Answer, Asked, FromMaster, Leave, Lend, Request, Rush, Started
 
 
 class Outers:
@@ -39,8 +39,8 @@ class Outers:
                 self._cores.rush(self._tenant, booking)
             case Lend(unit) if booking and unit in self.units:
                 self._cores.lend(booking)
-            case Answer(unit) if booking and unit in self.units:
-                if message.was_awaited:
+            case Answer(unit) | Started(unit) if booking and unit in self.units:
+                if isinstance(message, Answer) and message.was_awaited:
                     self._cores.reclaim(booking)
                 self._to_worker(unit, message)
 

@@ -36,13 +36,12 @@ class Await(Message):
     """The outer task has reached a call, and needs no slot until the answer."""
 
     key: bytes
-    is_worth_storing: bool  #: If not, a call that has not started is declined.
 
 
 class Withdraw(Message):
-    """The outer task wants no answers to the calls of one function that it has offered."""
+    """The outer task wants no answers to these calls."""
 
-    name: str
+    keys: list[bytes]
 
 
 class Leave(Message):
@@ -92,6 +91,13 @@ class Answer(Message):
     errors: bytes = b""  #: What it wrote to standard error.
 
 
+class Started(Message):
+    """Master to worker: a call has a slot, or has ended. Any other can run inline unasked."""
+
+    unit: int
+    key: bytes
+
+
 class Lend(Message):
     """Master to node: a unit waits, so others may have its cores."""
 
@@ -104,4 +110,4 @@ class Rush(Message):
     unit: int
 
 
-FromMaster = Answer | Lend | Rush
+FromMaster = Answer | Started | Lend | Rush

@@ -27,6 +27,7 @@ from tessel.protocol.nested import (
     Offer,
     PieceName,
     Rush,
+    Started,
     Withdraw,
 )
 from tessel.protocol.nodes import Cause, Retried, Returned
@@ -49,7 +50,6 @@ class Outer:
     calls: dict[bytes, Inner] = field(default_factory=dict)  #: That have no answer yet.
     blobs: dict[PieceName, int] = field(default_factory=dict)  #: 0 if we could not take it.
     awaited: Inner | None = None
-    is_worth_storing: bool = False  #: That is.
     cores: int = 0
     lent: int | None = None  #: Of those.
     lent_at: float = 0.0
@@ -73,7 +73,8 @@ class Outers:
         self._sweep_at = 0.0
 
     @property
-    def are_any(self) -> bool:
+    def are_waiting(self) -> bool:
+        """Whether any may be, or may be about to."""
         return bool(self._outers)
 
     def on_asked(self, host: Host, message: Asked, now: float) -> None:
@@ -85,15 +86,14 @@ class Outers:
                 )
                 self._outers[host, message.unit] = outer
                 self._on_offer(outer, request, now)
-            case Await(key, is_worth_storing) if outer and key in outer.calls:
-                outer.awaited, outer.is_worth_storing = outer.calls[key], is_worth_storing
+            case Await(key) if outer and key in outer.calls:
+                outer.awaited = outer.calls[key]
                 outer.cores, self._due[outer.awaited] = message.cores, None
             case Await(key):  # Its answer may be on the way.
                 self._outbox.send(host, Answer(message.unit, key, Fate.DECLINED))
-            case Withdraw(name) if outer:
-                for inner in list(outer.calls.values()):
-                    if self._graph.kinds[self._graph.tasks.kind[inner.row]].name == name:
-                        self._let_go(outer, inner, is_kept=False)
+            case Withdraw(keys) if outer:
+                for inner in filter(None, map(outer.calls.get, keys)):
+                    self._let_go(outer, inner, is_kept=False)
             case Leave(is_lost) if outer:
                 self._leave(outer, is_lost=is_lost)
 
@@ -144,6 +144,8 @@ class Outers:
         blobs = [outer.blobs[name] for name in offer.call.pieces]
         if inner := self.inners.enter(outer.row, offer.call, blobs, now):
             outer.calls[inner.key], inner.askers[outer], self._due[inner] = inner, None, None
+            if not self.inners.is_held(inner):
+                self._outbox.send(outer.host, Started(outer.unit, inner.key))
 
     def _attend_to(self, inner: Inner, now: float, *, may_send: bool) -> None:
         waiting = [outer for outer in inner.askers if outer.awaited is inner]
@@ -153,7 +155,7 @@ class Outers:
             self._held.append(inner)
         elif self.inners.is_held(inner):
             outer = waiting[0]
-            if may_send and outer.is_worth_storing and outer.host in self._placement.usable:
+            if may_send and outer.host in self._placement.usable:
                 self.inners.send(inner, {outer.host: None}, now)
             else:
                 inner.fate = Fate.DECLINED
@@ -194,6 +196,8 @@ class Outers:
                 if not (host := next(idle, None)):
                     return
                 self.inners.send(inner, {host: None}, now)
+                for outer in inner.askers:
+                    self._outbox.send(outer.host, Started(outer.unit, inner.key))
             self._held.popleft()
 
     def _deliver(self, outer: Outer, inner: Inner, now: float) -> None:

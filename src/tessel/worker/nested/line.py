@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable
 
 from tessel.protocol.framing import FrameReader, Message
-from tessel.protocol.nested import Answer, Await, Leave, Offer, PieceName, Withdraw
+from tessel.protocol.nested import Answer, Await, Leave, Offer, PieceName, Started, Withdraw
 
 _MOST_KEPT_BYTES = 256 * 2**20  # Of pieces, at the master.
 
@@ -15,11 +15,12 @@ class Line:
     """For one attempt of a task. Only `offer` may be called by a second thread."""
 
     def __init__(self, node: socket.socket, send: Callable[[Message], None]) -> None:
-        self._node, self._send, self._reader = node, send, FrameReader(Answer | Leave)
+        self._node, self._send, self._reader = node, send, FrameReader(Answer | Started | Leave)
         self._poll, self._lock = select.poll(), threading.Lock()
         self._poll.register(node, select.POLLIN)
         self.offered: dict[bytes, str] = {}  #: The names of calls that have yet to be reached.
         self.answers: dict[bytes, Answer] = {}  #: To those.
+        self.started: set[bytes] = set()  #: Of those.
         self.answered = self.sent_bytes = 0
         self._reached: set[bytes] = set()
         self._pieces: set[PieceName] = set()
@@ -41,20 +42,22 @@ class Line:
             self._send(offer)
             return True
 
-    def ask_for(self, key: bytes, *, is_worth_storing: bool) -> None:
+    def ask_for(self, key: bytes) -> None:
         with self._lock:  # Its offer must have gone.
-            self._send(Await(key, is_worth_storing))
+            self._send(Await(key))
 
     def reach(self, key: bytes) -> Answer | None:
         """The task is done with this call."""
         with self._lock:
             self._reached.add(key)
             self.offered.pop(key, None)
+            self.started.discard(key)
             return self.answers.pop(key, None)
 
-    def withdraw(self, name: str) -> None:
-        if keys := [key for key, its in self.offered.copy().items() if its == name]:
-            self._send(Withdraw(name))
+    def withdraw(self, keys: list[bytes]) -> None:
+        with self._lock:  # Their offers must have gone.
+            if keys:
+                self._send(Withdraw(keys))
         for key in keys:
             self.reach(key)
 
@@ -66,7 +69,11 @@ class Line:
             for message in self._reader.feed(data):
                 if isinstance(message, Leave):
                     self._is_open = False
-                elif message.key in self.offered and message.key not in self.answers:
+                elif message.key not in self.offered or message.key in self.answers:
+                    continue
+                elif isinstance(message, Started):
+                    self.started.add(message.key)
+                else:
                     self.answers[message.key], self.answered = message, self.answered + 1
             seconds = 0
 

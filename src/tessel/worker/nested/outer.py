@@ -79,7 +79,10 @@ class Outer:
                     line.offer(packed.offer(self._context.call.ticket, entrance.name, key))
                 self._scout_after_miss(entrance)
             if key in line.offered and key not in line.answers and not self.is_scout:
-                line.ask_for(key, is_worth_storing=is_long)
+                if is_long or key in line.started:
+                    line.ask_for(key)
+                else:
+                    line.withdraw([key])
             while key in line.offered and key not in line.answers and not self.is_scout:
                 line.listen(_LOOK_SECONDS)
                 self._scout_if_unblocked(entrance)
@@ -96,7 +99,8 @@ class Outer:
         """Its calls have turned out to be brief, or unable to run apart."""
         if self._scouted is entrance:
             self._end_scout()
-        self._line.withdraw(entrance.name)
+        offered = self._line.offered.copy().items()
+        self._line.withdraw([key for key, name in offered if name == entrance.name])
 
     def close(self) -> None:
         self._end_scout()

@@ -105,7 +105,7 @@ class Scout:
     def pass_call(self, *, lacks_results: bool) -> None:
         if lacks_results and not self.has_passed_calls:
             self.has_passed_calls = True
-            self._channel.send(Withdraw(""))
+            self._channel.send(Withdraw([]))
         self._passed += 1
         if self._passed > _MOST_PASSED:
             leave()
