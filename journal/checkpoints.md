@@ -46,11 +46,29 @@ A call whose input was made in its own unit, and never stored, has no checksum t
 
 ## Numbers
 
-See [what a failure costs](../docs/failures.md#what-a-failure-costs).
+The target was 1.3 task lengths for a death at 80% of one wave. `python -m bench.failures` has the cases, and each checks its bits.
+
+| Case | Task lengths |
+| --- | --- |
+| `late`: 32 slots, no checkpoints. The tasks run the model briefly and sleep, on four cores of a busy machine. | 1.82 |
+| `late-saved`: the same with 30 checkpoints a task, twice | 1.10, 1.15 |
+| `saved`: no death, twice. So nearly all of the above is 32 checkpoints and model starts a second on four cores. | 1.12, 1.19 |
+| `late-narrow --burn`: four nodes of one core that compute, on an idle machine, three times | About 1.2 |
+
+The last is rough. It took 33.4 to 33.5 s with a death at 24 s, but a short trial had set the model's steps, and by CPU time a task was 27 to 29 s and not 30. On 32 cores
+that trial was so far off that the wave ended before the death, so those runs say nothing. The benchmark now times a plain run of all members first. That form has run only on a machine
+with a load of 100 to 200, where the plain run itself took 38 to 68 s, and the ratios were 0.87, 1.05 and 1.71. It should be run again on an idle one.
+
+One checkpoint took, on the busy machine: 0.06 to 0.08 s for a few small files; 0.8 s for 10,000; 2.4 s for 1 GiB, with 2 MB more memory; and 0.12 s when that file had not changed.
+A task that asked 20,000 times in 81 s spent 15 s on it: the first burst, a tenth of its time, and 0.2 ms for each request that was skipped.
+
+## What failed
+
+A task on two machines always started afresh. The agent that starts its ranks lies in `/dev/shm`, which counts as installed software, so its "build" had changed.
 
 ## What is left
 
 - A large file that changes in part is sent whole. Recipes could send only its blocks.
 - The first attempt's reads of environment variables and of library state are not carried on.
 - The simulator drew a case that has nothing to do with checkpoints. A caretaker put the last copy of a value on a node that had died silently and come back, and the woken master,
-  which still took the old process for alive, made the value again. The checker now allows just that.
+  which still took the old process for alive, made the value again. The checker now allows a remake whenever all copies are on such nodes.
