@@ -3,6 +3,7 @@
 import random
 from collections import Counter
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
@@ -79,6 +80,15 @@ def test_the_promises_hold_with_sweeps(first, tally, tmp_path):
 def test_waiting_replays_go_in_one_sweep(tally, tmp_path):
     play_calmly(sums(0, late=0), tmp_path)
     assert tally == {"sweeps": 1, "swept": BATCHES}
+
+
+@pytest.mark.parametrize(("count", "length"), [(3, 1), (25, 4)])
+def test_a_homes_batches_in_a_row_share_one_lane_or_have_one_each(count, length):
+    """Otherwise no slab leaves a home until all have been through its first lanes."""
+    hosts = [mock.Mock(member=mock.Mock(cores=64)) for _ in range(count)]
+    stretch = [(task, hosts[task // 4]) for task in range(4 * count)]
+    lanes = sweeps.Sweeps(*[mock.Mock()] * 6)._lay_out(stretch)
+    assert [len(tasks) for tasks, _ in lanes] == [length] * (4 * count // length)
 
 
 def test_a_replay_that_suits_no_sweep_is_found_by_halving(tally, tmp_path):

@@ -30,7 +30,7 @@ from tessel.protocol.work import REPLAY, REPLAY_EACH, Lane
 _SECONDS = 2.0  # That a sweep should take. It frees nothing until it ends, and a fault voids it.
 _LEAST_ROUNDS = 4  # Of the hosts, however long that takes. In the first, most lanes only wait.
 _FIRST_BYTES_A_HOST, _MOST_REPLAYS = 2**31, 512
-_ENOUGH_LANES = 32  # With fewer hosts, each has several.
+_ENOUGH_HOSTS = 8  # With fewer, each has several lanes.
 _LEAST_SMALL, _MOST_SMALL = 16, 256  # Replays in a unit, if their logs are small.
 _MOST_SMALL_BYTES = 64 * 2**20  # Its node fetches them all first.
 _PATIENCE_SECONDS, _SLOWEST_BYTES_A_SECOND = 10.0, 50e6
@@ -178,13 +178,15 @@ class Sweeps:
         """Return each lane's replays, as far as their homes have cores for lanes.
 
         A lane keeps its core while it waits for slabs, so one that had to queue could stop all.
+        A home's batches in a row share one lane, or have one each: a lane ends a stop before it
+        begins the next, so with two lanes for four batches, slabs would wait at every home.
         """
-        wanted = -(-_ENOUGH_LANES // len({host for _, host in stretch}))
+        has_enough = len({host for _, host in stretch}) >= _ENOUGH_HOSTS
         lanes: dict[tuple[Host, int], list[int]] = {}
         turns: Counter[Host] = Counter()
         for task, host in stretch:
             free = spare_cores(host.member.cores) - self._lanes[host]
-            if (width := min(wanted, free, host.member.cores)) <= 0:
+            if (width := min(free, 1 if has_enough else host.member.cores)) <= 0:
                 break
             lanes.setdefault((host, turns[host] % width), []).append(task)
             turns[host] += 1

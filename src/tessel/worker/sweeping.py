@@ -15,7 +15,7 @@ from functools import partial
 
 import numpy as np
 
-from tessel.protocol.work import GIVE_UP, SHEAF_BYTES, Body, Call, Feed, Lane
+from tessel.protocol.work import CALLS_A_STOP, GIVE_UP, SHEAF_BYTES, Body, Call, Feed, Lane
 from tessel.store.parts import checksum, private_copy
 from tessel.values import arrays, codec, sheaves
 from tessel.values.plain_logs import NotPlain, Updates
@@ -25,7 +25,6 @@ from tessel.worker.storage import CorruptInput, Inputs, Outputs
 
 _SLAB_BYTES = 256 * 1024  # Two fit in a core's own cache.
 _LEAST_SLABS = 16  # Among several lanes. The fewer there are, the longer each lane waits.
-_CALLS_A_STOP = 4  # Its logs' files stay open.
 _INDEX_BYTES, _LABEL_BYTES = 8192, 1024
 
 #: Some of an array's items, flat; the number of the first; and the array's shape.
@@ -64,7 +63,7 @@ class Sweep:
         stop: list[Call] = []
         for call in self._body.calls:
             last = stop[-1] if stop else call
-            is_next = call.inputs[0] == last.ticket + 1 and len(stop) < _CALLS_A_STOP
+            is_next = call.inputs[0] == last.ticket + 1 and len(stop) < CALLS_A_STOP
             if stop and not (
                 is_next and (call.kind, call.arguments) == (last.kind, last.arguments)
             ):
