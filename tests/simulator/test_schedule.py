@@ -2,7 +2,7 @@
 
 import pytest
 
-from tessel.core import outlook, units
+from tessel.core import fusing, outlook, units
 from tessel.core.units import Planner
 from tests.simulator.calm import CORES, LIFTED, NODES, READER, STEP, Script, members, play
 
@@ -79,3 +79,15 @@ def test_short_tasks_that_store_files_share_units_on_wide_nodes(
     script.steps += [("drop", version) for version in held]
     assert script.work / SLOTS / play(script)[0] > 0.7
     assert (len(plans) < count / 2) == is_batched
+
+
+@pytest.mark.parametrize("many_cores", [SLOTS, SLOTS + 1])
+def test_on_many_cores_a_large_first_state_goes_with_its_first_step(plans, monkeypatch, many_cores):
+    monkeypatch.setattr(fusing, "_MANY_CORES", many_cores)
+    script = Script()
+    script.steps.append(("sync", script.call(READER, 0.01, sizes=(2**20,))))
+    for _ in range(SLOTS):
+        state = script.call(READER, 0.01, sizes=(2**20,))
+        script.steps.append(("drop", *script.call(STEP, 5.0, state)))
+    assert play(script)[0] < 6
+    assert sum(len(plan.tasks) == 2 for plan in plans) == (SLOTS if many_cores == SLOTS else 0)

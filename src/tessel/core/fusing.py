@@ -28,12 +28,16 @@ _STORED_OVER_HANDED = 4
 _LINK_OVER_LIGHT = 20
 _MAX_HELPERS = 64  # For each link.
 _LONG_SECONDS = 1.0
+# On so many cores, a brief task that makes so much for one link goes with it, however long that is.
+# Or thousands of members would store their first states at once, and their steps wait for that.
+_MANY_CORES, _BRIEF_SECONDS, _FIRST_STATE_BYTES = 128, 0.25, 256 * 1024
 
 
 @dataclass(slots=True)
 class Draft:
     """A unit that is being put together."""
 
+    cores: int  #: The job's.
     fits: list[bool]  #: By kind.
     alone: set[int]
     saturated: bool  #: Whether all cores have work.
@@ -56,7 +60,7 @@ class Fuser:
         estimates, tasks = self._estimates, self._graph.tasks
         seconds, kinds = estimates.seconds, tasks.kind
         is_leading = estimates.light[kinds[first]] and len(draft.members) == 1
-        link, budget, output_room = first, 0.0, 0
+        link, budget, output_room, handed = first, 0.0, 0, 0
         while True:
             added = [link]
             heavy, waiting = self._add_light(added, draft)
@@ -72,7 +76,9 @@ class Fuser:
                 budget = self._budget(first, handed, draft)
                 output_room = max(draft.max_output_bytes, _STORED_OVER_HANDED * handed)
             limit = max(budget, _MAX_CHAIN_SECONDS) if is_leading else budget
-            if output_room < 0 or draft.seconds + seconds[kinds[link]] > limit:
+            is_start = draft.cores >= _MANY_CORES and handed >= _FIRST_STATE_BYTES and not waiting
+            is_start &= len(draft.members) == 1 and draft.seconds <= _BRIEF_SECONDS
+            if output_room < 0 or (draft.seconds + seconds[kinds[link]] > limit and not is_start):
                 return
             if budget > _MAX_CHAIN_SECONDS and self._ready.awaited in added:
                 return
