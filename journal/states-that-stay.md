@@ -42,3 +42,6 @@ Near the end, a state was stored each time that the time left halved. Now it is 
 
 **A fault of the deferral,** found by reading: the master judges a node's pace by the turns in its legs, and deferred ones were missing. A sound node might have been rested.
 Legs now count them, and are sent as often as before, even if empty.
+
+On 100 machines with 1 MB fields, the slots took 22 s to fill, against 15 with 2 kB. Each first state was stored, since the step that reads it had no known length and so was never fused.
+On 128 cores or more, a brief task that makes 256 kB for one link now goes with that link. In a trace of 128 slots that saved a unit and a stored state for each member of the first wave. Its effect on the ramp was not measured.

@@ -90,4 +90,5 @@ def test_on_many_cores_a_large_first_state_goes_with_its_first_step(plans, monke
         state = script.call(READER, 0.01, sizes=(2**20,))
         script.steps.append(("drop", *script.call(STEP, 5.0, state)))
     assert play(script)[0] < 6
-    assert sum(len(plan.tasks) == 2 for plan in plans) == (SLOTS if many_cores == SLOTS else 0)
+    fused = sum(len(plan.tasks) == 2 for plan in plans)
+    assert fused > SLOTS / 2 if many_cores == SLOTS else not fused

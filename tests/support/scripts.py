@@ -7,6 +7,7 @@ with EMBEDDED.start(folder) as running:
     running.kill()
 """
 
+import errno
 import json
 import os
 import stat
@@ -107,7 +108,12 @@ def read_files(folder):
 def _describe(path):
     mode = path.lstat().st_mode
     content = path.read_bytes() if stat.S_ISREG(mode) else None
-    return stat.filemode(mode), os.readlink(path) if stat.S_ISLNK(mode) else content
+    try:
+        return stat.filemode(mode), os.readlink(path) if stat.S_ISLNK(mode) else content
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return _describe(path)  # A killed run's watcher has just put a file back over its link.
 
 
 def run_with_oracle(runner, tmp_path, files, *, options=(), **how):
