@@ -28,7 +28,7 @@ becomes ready, from the work then known, so it falls behind as the script submit
 Pricing replays at nothing did. Their chain follows every member, and was multiplied by the member's pace with the rest, so a fast member seemed
 much shorter than any fresh one. A run of 400 members on one machine did not show this, and no test has it.
 
-## What remains
+## What remained
 
 - **The sum is too slow here.** With nothing else running, the stores shrank by 0.6 GB/s, which is about 16 logs a second. The steps make 70.
   A batch is 416 MB on one machine, which must read it back from its disk on one core, and only then can the array move on. Slabs of one
@@ -36,6 +36,28 @@ much shorter than any fresh one. A run of 400 members on one machine did not sho
 - **Third copies feed the delay.** A log that waits two minutes is copied again. From then on the machines sent 2 GB/s in place of 1, and busy slots
   fell from 98% to between 50 and 90. Logs could be spared, or third copies be made only while links are idle.
 - Once few waves are left, members take turns so as to end together, and all their states and logs are stored.
+
+## The first run that ended
+
+This is the same job with 380 s of sleep for each slot, on `0638b6e8`, with tours and the sweep. Two of 58 machines were destroyed. The total, every history's digest and every kept file were right.
+
+| | |
+| --- | --- |
+| **Took; limit** | **627 s; 391 s: 62%**. The limit is the sleeps on the live slots. Cores need 54 s, links 60 and disks under 1. |
+| First step: half of the machines / 90% / the last | 1.7 / 3.1 / 14 s |
+| Last step | 527 / 531 / 535 s |
+| Slots in a step | About 79%; 55% in the first and the last minute |
+| Workers' core in mid-run, medians: user, kernel, stolen, idle | 20, 37, 7, 35% |
+| Sent | 572 GB, of which the logs are 333 |
+| Stored | Rising by 1.5 GB/s to 617 GB; 12.5 GB on the fullest node |
+
+| Lost | Why |
+| --- | --- |
+| 92 s after the last step | The rests of early members waited behind all fresh ones, so nothing was folded until 430 s. |
+| About 90 s | Each step held its slot for 0.25 s more than its sleep, mostly for the state's round trip on a shared core. |
+| About 45 s | Histories were stored at the start, and states at the end. |
+
+[The mends of the last two](states-that-stay.md), and that of the first, came after this run.
 
 ## Forty terabytes on 800 nodes
 
