@@ -7,6 +7,7 @@ with EMBEDDED.start(folder) as running:
     running.kill()
 """
 
+import errno
 import json
 import os
 import stat
@@ -93,15 +94,14 @@ def write_files(folder, files):
 
 def read_files(folder):
     """Describe all that is under `folder`: a dict from relative path to (mode, content)."""
-    files = {}
-    for path in sorted(Path(folder).rglob("*")):
+    for tries_left in reversed(range(100)):
+        paths = sorted(path for path in Path(folder).rglob("*") if "__pycache__" not in path.parts)
         try:
-            if "__pycache__" not in path.parts:
-                files[str(path.relative_to(folder))] = _describe(path)
-        except FileNotFoundError:  # A killed run's watcher is removing its marker and its drafts.
-            if "/.tessel-" not in str(path):
+            return {str(path.relative_to(folder)): _describe(path) for path in paths}
+        except OSError as error:
+            # A killed run's watcher is removing its drafts, or putting a file in place of a link.
+            if error.errno not in (errno.ENOENT, errno.EINVAL) or not tries_left:
                 raise
-    return files
 
 
 def _describe(path):
