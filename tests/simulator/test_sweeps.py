@@ -3,6 +3,7 @@
 import random
 from collections import Counter
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
@@ -81,6 +82,15 @@ def test_waiting_replays_go_in_one_sweep(tally, tmp_path):
     assert tally == {"sweeps": 1, "swept": BATCHES}
 
 
+@pytest.mark.parametrize(("count", "length"), [(3, 1), (25, 4)])
+def test_a_homes_batches_in_a_row_share_one_lane_or_have_one_each(count, length):
+    """Otherwise no slab leaves a home until all have been through its first lanes."""
+    hosts = [mock.Mock(member=mock.Mock(cores=64)) for _ in range(count)]
+    stretch = [(task, hosts[task // 4]) for task in range(4 * count)]
+    lanes = sweeps.Sweeps(*[mock.Mock()] * 6)._lay_out(stretch)
+    assert [len(tasks) for tasks, _ in lanes] == [length] * (4 * count // length)
+
+
 def test_a_replay_that_suits_no_sweep_is_found_by_halving(tally, tmp_path):
     play_calmly(sums(0, late=0, awkward=[13]), tmp_path)
     assert BATCHES - 8 <= tally["swept"] < BATCHES and tally["sweeps"] <= 12
@@ -89,6 +99,20 @@ def test_a_replay_that_suits_no_sweep_is_found_by_halving(tally, tmp_path):
 def test_sweeps_grow_rare_if_no_replay_suits_them(tally, tmp_path):
     play_calmly(sums(0, late=0, awkward=range(BATCHES)), tmp_path)
     assert not tally["swept"] and tally["sweeps"] <= 8
+
+
+@pytest.mark.parametrize(("room", "length"), [(10**6, BATCHES), (175_000, 18)])
+def test_replays_with_no_home_go_in_one_unit_that_fits(room, length, monkeypatch, tmp_path):
+    def plan_unit(self, replays, plan_unit=sweeps.Sweeps.plan_unit):
+        seen.append(len(replays))
+        return plan_unit(self, replays)
+
+    seen = []
+    monkeypatch.setattr(homes.Homes, "_has_large_logs", lambda *_: False)
+    monkeypatch.setattr(sweeps, "_MOST_SMALL_BYTES", room)
+    monkeypatch.setattr(sweeps.Sweeps, "plan_unit", plan_unit)
+    play_calmly(sums(0, late=0), tmp_path)
+    assert seen[0] == length
 
 
 def test_lanes_that_commit_without_one_that_gave_up_are_caught(monkeypatch, tmp_path):
