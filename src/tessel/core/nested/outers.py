@@ -18,6 +18,7 @@ from tessel.core.step import Outbox
 from tessel.core.tables import FAILED
 from tessel.protocol.nested import (
     BRIEF_SECONDS,
+    MOST_BYTES,
     Answer,
     Asked,
     Await,
@@ -32,7 +33,7 @@ from tessel.protocol.nested import (
 )
 from tessel.protocol.nodes import Cause, Retried, Returned
 
-_MOST_SENDS = 3
+_MOST_SENDS, _MOST_ANSWER_BYTES = 3, 3 * MOST_BYTES
 _MOST_UNASKED_BYTES = 256 * 2**20  # Of results, for one task.
 _SWEEP_SECONDS = 0.5
 _ABSENCE_SECONDS = 2.0  # In a resumed run, nodes have yet to say what they hold.
@@ -235,6 +236,9 @@ class Outers:
     def _fetch(self, inner: Inner, versions: list[int], now: float) -> list[bytes] | None:
         """Return None until they are here. Nothing is made again: the call can run inline."""
         deliveries, extents = self._deliveries, [self._graph.versions.extent[v] for v in versions]
+        if sum(self._graph.versions.size[v] for v in versions) > _MOST_ANSWER_BYTES:
+            inner.fate = Fate.DECLINED  # It has printed more than a message holds.
+            return None
         if not all(map(deliveries.can_glance, versions)):
             inner.gives_up_at = inner.gives_up_at or now + _ABSENCE_SECONDS
             if now >= inner.gives_up_at or not all(extents):
