@@ -1,0 +1,77 @@
+# Loops that scouts got wrong
+
+**The problem.** The benchmarks' loops all fill their slots, and lose a few seconds each. A loop that scouts get wrong loses everything, and nothing said how common that is. So about 120 small,
+model-written loops were run once each, with 48 calls of 0.2 s on 8 slots. The share of calls that adopt an attempt shows a serial loop even on a crowded machine, where times show nothing.
+
+## Mended
+
+| Loop | Adopted before | After | Cause |
+| --- | --- | --- | --- |
+| Each turn writes one name, which only tasks read | 1 of 96 | 82 | See below. |
+| The same, and the script reads it in some turns | 3 of 48 | 47 | The same. |
+| Each turn makes one run folder, and removes it | 0 of 48 | 46 | A spine forgets each turn's changes to files. So it forgot that it had removed the *script's* folder, and could never make it again. |
+| The same, where the task makes the folder | 38 of 48, after five serial turns | 47 | The spine saw each call read the last one's folder, and called it a chain. With no other loop to turn to, it now first tries carrying the turn through. |
+| Metropolis steps for each member | Three steps of wrong calls | None | See below. |
+
+**One name for all turns.** A call is told of the older file at a path that it only writes: its size, or that it is pending. No scout knows which. It said "huge", which stands for any size, but not for a
+pending file, since then the worker also reports the file's permissions for the script to check. Every benchmark loop either reads its output or names it by member, so none had met this.
+
+| Option | |
+| --- | --- |
+| Guess from the script's last turn | Wrong where only some turns read the file. |
+| Have the worker say that the task never looked, and then accept anything | A new flag in outcomes and in records, and the permissions would still need their check. |
+| **A size that means "huge, or pending"** | Chosen. The worker makes the checks for both, so none is dropped. Such a report is not promised, which costs a round trip. |
+
+**Chains in the text.** `x = float(step(x))` shows no scout that it is a chain, since the value has left the runtime. The loop had to fail as *left*, then as *carried*, and then the loop around it had to learn that it
+needs finishers. Running the outer loop's first calls first would be as wrong for generations as it is right for these. `chains.py` now follows results through the loop's variables to its first call's arguments. That only chooses the first rung.
+
+**A generation's end** threw away its own last wave. The spine had gone on into the next generation and found a chain, and all its attempts were dismissed: 114 in `lake_particles`. Those inside the present turn now stay.
+
+**A right script was stopped.** `soil_namelist` ended halfway, once, with "the script changed it before the task had run". A line goes on waiting only if its last wait brought something, and a call that settled between
+two reads of `link.settled` seemed to have brought nothing. That race was always there, but an adopted call settles within a millisecond of its submission.
+
+## Still serial, or nearly
+
+| Loop | Why |
+| --- | --- |
+| One output name, which only some turns rename or remove | The next call is described otherwise after each. A place has one attempt. |
+| A timestamp in the settings file; a method whose `self` collects the results | The inputs do differ. |
+| One `WriteDir` or `ReadWriteDir` for all turns, never removed | Each call reads the last one's folder. |
+| Outputs numbered by counting the files so far | A spine forgets them. |
+| Recursion in place of a loop | It has no turns. |
+
+I expected Matplotlib's cache of colours to make a loop serial if each result picks one from a colour map. It does not: such entries cannot be sent, so that cache stops travelling.
+
+## Lookouts stay
+
+`climate_ppe` had sent none. The first call's state lacked the numbers of the open figures, since the watch on them began only with that call. So the spine saw the process change by itself.
+With lookouts it wastes 213 task-seconds, and it wasted 941. They were also timed by themselves, beside a copy that forks none, on four crowded cores. The loop has 128 members of 1 to 6 s, and its first turn sets a variable:
+
+| Seed | With | Without |
+| --- | --- | --- |
+| 0 | 23.8 s | 25.6 s |
+| 1 | 21.5 s | 24.1 s |
+| 2 | 23.2 s | 24.0 s |
+
+Until the script's own first member has ended, each attempt of a lookout's costs a new worker, with its lazy imports. That is about 3 s of `climate_ppe`. A node could keep such a worker for the same function alone. Not built.
+
+## Scripts that never wait
+
+Times had varied by more than the 2% in question. These are millions of instructions in the script's process, start-up included, counted by Cachegrind with `TESSEL_AHEAD` at 0 and 1, once each.
+Valgrind cannot run the witness that `undo/tidying.py` starts at the exit, so that was left out of both.
+
+| Script | Off | On | More |
+| --- | --- | --- | --- |
+| One call | 2,243 | 2,243 | 0.0% |
+| 20,000 calls | 3,590 | 3,659 | 1.9% |
+| xarray, SciPy and Matplotlib, and 2,000 calls | 13,474 | 13,531 | 0.4% |
+| 300,000 turns of `t += math.sin(i)`, and one call | 2,459 | 2,501 | 1.7% |
+| 300,000 turns of `t = g(t)` | 2,653 | 2,695 | 1.6% |
+| A comprehension of 300,000 calls of `g` | 2,748 | 2,760 | 0.4% |
+
+The fourth loop has no hook, and yet as many more instructions as the fifth. I take those 41 million for the scouts' modules, which load during any wait of over 20 ms, but did not trace them.
+
+## The script's own turn
+
+It was profiled by CPU time, and nothing was changed. For a number, run-ahead's own code is a fifth of the turn, and no function's own lines are over 4%. With files the turn makes about 200 system calls,
+for the undo log, snapshots, open files, dates and publishing. `glacier_legs` and `estuary_shell` are as flat. The aims of 0.2 and 1 ms would take a plan for a fetch and for a publishing, like those for calls.
