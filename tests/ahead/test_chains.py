@@ -4,7 +4,7 @@ import ast
 
 import pytest
 
-from tessel.script.ahead.chains import find
+from tessel.script.ahead.chains import find, find_draws
 
 PRELUDE = """\
 for t in steps:
@@ -16,7 +16,7 @@ def report(*args): print(*args)
 """
 
 
-def is_chain(body):
+def is_chain(body, find=find):
     text = PRELUDE.format("\n".join(f" {line}" for line in body.split(";")))
     return (1, 0) in find(ast.parse(text))
 
@@ -54,3 +54,9 @@ def test_a_first_call_that_gets_what_hangs_on_results_makes_a_chain(body):
 )
 def test_nothing_else_does(body):
     assert not is_chain(body)
+
+
+def test_only_a_shared_generator_after_the_first_call_counts_as_a_late_draw():
+    assert is_chain("x = model(t);model(x, rng.permutation(9))", find_draws)
+    assert not is_chain("x = model(rng.normal());model(x)", find_draws)
+    assert not is_chain("rng = seeded(t);x = model(t);model(x, rng.normal())", find_draws)

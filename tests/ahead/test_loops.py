@@ -140,6 +140,20 @@ LOOPS = {
             first = result if member == WAITS else first
             os.environ["SEEN"] = "1"
         """,
+    "changes the process in a later turn": """
+        for member in range(MEMBERS):
+            first = float(model(member, counts=False))
+            print(model(member, first, counts=member == WAITS or "SEEN" in os.environ))
+            if member == WAITS + 1:
+                import colorsys
+                os.environ["SEEN"] = "1"
+        """,
+    "draws between two calls": """
+        rng = np.random.default_rng(0)
+        for member in range(MEMBERS):
+            first = float(model(member, counts=False))
+            print(model(member, first + rng.normal()))
+        """,
     "waits at every step": """
         for member in range(MEMBERS):
             x = 0.0

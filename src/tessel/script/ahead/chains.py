@@ -1,4 +1,4 @@
-"""Guessing from its text that each turn of a loop needs the last one's results.
+"""Guessing from its text that each turn of a loop needs the last one's results, or its draws.
 
 Scouts would find that out too, but only after two turns, for which the slots run wrong calls. So an
 inner loop such as a member's Newton steps counts as a chain from the start. It is tried again like
@@ -6,14 +6,31 @@ any other chain if that leaves slots idle.
 """
 
 import ast
+import math
+import random
 from collections.abc import Iterable
 
 from tessel.usercode.gating import sources, turns
-from tessel.usercode.gating.syntax import walk
+from tessel.usercode.gating.syntax import root_name, walk
+
+#: Methods of `random`'s and NumPy's generators. `np.power` and the like are left out.
+_DRAWS = {name for name in random.__all__ if name.islower()} | {
+    *("integers", "normal", "standard_normal", "lognormal", "multivariate_normal", "permutation"),
+    *("rand", "randn", "poisson", "binomial", "exponential", "dirichlet", "spawn"),
+}
 
 
 def seems_chained(file: str, loop: turns.Loop) -> bool:
     return loop.start in _chained_loops(file)
+
+
+def draws_late(file: str, loop: turns.Loop) -> bool:
+    return loop.start in _drawing_loops(file)
+
+
+@sources.of_recent_text
+def _drawing_loops(file: str) -> set[turns.Position]:
+    return find_draws(sources.tree_of(file))
 
 
 @sources.of_recent_text
@@ -23,14 +40,36 @@ def _chained_loops(file: str) -> set[turns.Position]:
 
 def find(tree: ast.AST) -> set[turns.Position]:
     """Return the loops whose first call gets a variable that hangs on the last turn's results."""
-    nodes = walk(tree)
-    tasks = _tasks_among([node for node in nodes if type(node) is ast.FunctionDef])
-    loops = (node for node in nodes if isinstance(node, ast.For | ast.While))
-    return {(loop.lineno, loop.col_offset) for loop in loops if _Flow(tasks).is_chain(loop)}
+    tasks = _tasks_in(tree)
+    return {_start(loop) for loop in _loops_in(tree) if _Flow(tasks).is_chain(loop)}
 
 
-def _tasks_among(functions: list[ast.FunctionDef]) -> set[str]:
+def find_draws(tree: ast.AST) -> set[turns.Position]:
+    """Return the loops whose turns draw from one generator after their first call's line."""
+    tasks, found = _tasks_in(tree), set()
+    for loop in _loops_in(tree):
+        calls = [part for part in walk(loop) if type(part) is ast.Call]
+        first = min((c.end_lineno or 0 for c in calls if _callee(c) in tasks), default=math.inf)
+        own = _names(walk(loop), ast.Store)
+        if any(
+            c.lineno > first and _callee(c) in _DRAWS and root_name(c.func) not in own
+            for c in calls
+        ):
+            found.add(_start(loop))
+    return found
+
+
+def _loops_in(tree: ast.AST) -> list[ast.For | ast.While]:
+    return [node for node in walk(tree) if isinstance(node, ast.For | ast.While)]
+
+
+def _start(loop: ast.stmt) -> turns.Position:
+    return loop.lineno, loop.col_offset
+
+
+def _tasks_in(tree: ast.AST) -> set[str]:
     """Return the names of the tasks, and of the functions that lead to one."""
+    functions = [node for node in walk(tree) if type(node) is ast.FunctionDef]
     names = {f.name for f in functions if any("task" in ast.unparse(d) for d in f.decorator_list)}
     callees = [(each.name, set(map(_callee, walk(each)))) for each in functions]
     while more := {name for name, called in callees if called & names} - names:

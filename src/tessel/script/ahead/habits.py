@@ -9,6 +9,7 @@ _MOST_SCORE, _STRIKE = 64, 2
 _IDLE_TURNS = 4  # They earn a chain its first new try. Each further try takes four times as many.
 _LEAST_PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS = 0.05, 60.0
 _MOST_EXCUSES, _EXCUSES_A_HIT = 2, 0.25
+MOST_UNSAMPLED = 3  #: Waits, after which a loop that should be carried is left after all.
 _LEAST_WASTE = 4  # Attempts from one line.
 _MEMORY = 256  # Calls from one line, after which the older ones count half.
 
@@ -33,6 +34,7 @@ class Habit:
     has_turned: bool = False
     has_calls: bool = False  #: If not, it may only collect the results of earlier calls.
     goes_on: bool = False  #: Its turns make calls after a wait, so they need finishers.
+    draws_late: bool = False  #: By its text, from a shared generator, after its first call.
     idle_turns: int = 0  #: In a row, as a chain, while most slots stood empty.
     retries: int = 0
     unsampled: int = 0  #: Waits that no spine could be carried through, for want of earlier values.
@@ -40,6 +42,17 @@ class Habit:
     excuses: float = _MOST_EXCUSES
     pause: float = 0.0  #: Seconds. It grows with each spine that has been of no use.
     paused_until: float = 0.0
+
+    def note_later_call(self) -> None:
+        """Finishers of turns that were left would all make the same draws.
+
+        The script is still in its first turn, so a spine may lack values for the later waits. It
+        leaves at those, and is forgiven once.
+        """
+        self.goes_on = True
+        if self.draws_late and self.rung is Rung.LEAVE:
+            self.rung, self.unsampled = Rung.CARRY, MOST_UNSAMPLED + 1
+            self.score += _STRIKE
 
     def credit(self) -> None:
         self.score, self.pause = min(self.score + 1, _MOST_SCORE), self.pause / 2

@@ -3,18 +3,23 @@
 The first `xarray.open_dataset` or `plt.figure` imports modules and fills caches. Later calls carry
 that state, so they can adopt nothing that a spine has started before it. The script would find out
 only once its own first member has ended. *Lookouts* finish some other members, and the first to end
-finds out sooner. It then goes on as the spine, since it has the new state.
+finds out sooner. It then goes on as the spine, since it has the new state. Finishers of earlier
+turns go on too, since only some turns may make the change. One of those may take over in its turn.
 """
 
+import sys
 from types import FrameType
-from typing import NoReturn
+from typing import TYPE_CHECKING, NoReturn
 
 from tessel.protocol.ahead import Dismiss
 from tessel.script.ahead import words
-from tessel.script.ahead.link import Wait
-from tessel.script.ahead.roles import Call, Role
+from tessel.script.ahead.link import ScoutLink, Wait
+from tessel.script.ahead.roles import Call, Knowledge, Role
 from tessel.script.ahead.scouts import Finisher, Spine
 from tessel.script.ahead.stack import Turn
+
+if TYPE_CHECKING:
+    from tessel.script.ahead.forking import Forker
 
 
 class Lookout(Finisher):
@@ -29,8 +34,8 @@ class Lookout(Finisher):
             return super().on_call(call, frame)
         if self._link.kinds.get(call[1], call[0]) == call[0]:
             self.end("the process is as it was")
-        # The master ends all other scouts, so only one lookout gets any further.
-        self._link.say(Dismiss())
+        # The master ends the spines and the later turns' scouts, so only one spine goes on.
+        self._link.say(Dismiss((*self._scope.place, sys.maxsize)))
         self._link.say(words.write(words.Word.CHANGED, self._scope.loop.habit.number))
         return self._forker.become(_Successor).on_call(call, frame)
 
@@ -46,6 +51,19 @@ class Lookout(Finisher):
             self._is_past = True
         if self._is_past and self._stack.has_ended(self._scope.loop):
             self.end("its loop is over")
+
+
+class CasualLookout(Lookout):
+    """Any later finisher. Going on takes time, so it does only if its turn has made an import."""
+
+    def __init__(self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn) -> None:
+        super().__init__(link, forker, known, scope)
+        self._modules = len(sys.modules)
+
+    def _after_turns(self, left: list[Turn]) -> None:
+        if self._scope in left and len(sys.modules) == self._modules:
+            self.end("its turn is over")
+        super()._after_turns(left)
 
 
 class _Successor(Spine):

@@ -107,6 +107,7 @@ class Spine(_Scout):
     _is_new = True  # Its first wait is its parent's.
     _word = words.Word.LEFT
     _lookouts = 8  # That it has yet to fork, if the script is in its first turn.
+    _is_steady = True  # Whether its own turns leave the process as it was.
 
     def __init__(self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn) -> None:
         super().__init__(link, forker, known, scope)
@@ -215,6 +216,7 @@ class Spine(_Scout):
             self._tell_of_first(call)
         if self._link.kinds.get(call[1], call[0]) != call[0]:
             self._lookouts = 0  # The process changes without them, so they would learn nothing.
+            self._is_steady = not self._found  # A lookout that has taken over begins with a change.
         self._calls.append(call)
         del self._calls[_PACE_CALLS:]
         self._awaits_own |= not self._known.is_helper(call[1])
@@ -267,8 +269,9 @@ class Spine(_Scout):
         if has_room:
             for turn in free:
                 turn.loop.is_scouted = True
-            if isinstance(finisher := self._forker.fork_finisher(scope), Role):
-                return finisher
+            may_look_out = is_scripts and self._is_steady
+            finisher = self._forker.fork_finisher(scope, may_look_out=may_look_out)
+            return finisher if isinstance(finisher, Role) else None
         return None
 
     def _to_look_out_from(self, scope: Turn | None, free: list[Turn]) -> Turn | None:
