@@ -55,6 +55,16 @@ With lookouts it wastes 213 task-seconds, and it wasted 941. They were also time
 
 Until the script's own first member has ended, each attempt of a lookout's costs a new worker, with its lazy imports. That is about 3 s of `climate_ppe`. A node could keep such a worker for the same function alone. Not built.
 
+## The second ten unseen scripts
+
+Three of `bench/loops/latest` fell short at their only unseen run. What follows came after reading them.
+
+| Script | Cause | Cure | Wasted task-seconds |
+| --- | --- | --- | --- |
+| `astro` | Only some turns plot. No lookout's did, so the script found the change at 34 s, and all that had run ahead was lost. | Any finisher whose turn has imported a module looks out. A takeover spares the finishers of earlier turns, and an earlier one that takes over again keeps the first one's attempts. | About 860, and now 241 |
+| `neuro` | It draws from a shared generator between two calls. A probe compares only first calls, so two members had to go wrong. | The text says so. Such a loop is carried as soon as it needs finishers. | 45 |
+| `structures` | Two waves of members, of up to 51 s in a run of 60. Nothing is learned until the script has passed one. | None. Taking turns from the start would delay every lookout, and double each early waste. | |
+
 ## Scripts that never wait
 
 Times had varied by more than the 2% in question. These are millions of instructions in the script's process, start-up included, counted by Cachegrind with `TESSEL_AHEAD` at 0 and 1, once each.
