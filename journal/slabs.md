@@ -1,5 +1,7 @@
 # Large accumulators
 
+[The sweep](the-sweep.md) has since replaced slabs. Homes and rows remain.
+
 **The problem.** Members that add a 2 MB field to one total at each step ran at 47% of ideal on one machine. On 32
 machines they sent 5.6 times their data, and took 127 s for 3 s of work. Each field was mirrored as a file, fetched,
 mirrored as a log, and fetched by the one node that ran the chain of replays. Fusing (`fusing.md`) removed the first
