@@ -38,6 +38,7 @@ The choice is (d), and its rival is (c). Only (d) can be neither wrong nor much 
 | The simulator, 6 of 200 seeds | An inner call was kept short of done for lack of room, until the oldest task needed it. That task was waiting for it. | An awaited call that is held, or not recorded within 10 s, runs inline. 600 seeds pass. |
 | Reading | A node's own `TMPDIR` is unwatched, so a call could have missed a file that its task wrote there. | Calls are sealed against every path but installed software. |
 | Reading | A result's strings were copies, where inline they are constants or arguments. A pickle shows that. | `worker/nested/originals.py` puts them back. |
+| A run's closing line | The hook asked whose a file is, which counted as the task's undeclared read of the script. | The hook pauses the view. |
 | Timing | The scout copied the worker's 128 MB table, and was replaced before it had found anything. | It gets a blank one, and has a second to overtake its task. |
 | Timing | On full slots each call asked the master whether it had started: 4.1 s against 2.5 s inline. | The master says when one has. |
 

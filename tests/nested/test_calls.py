@@ -8,6 +8,7 @@ import pytest
 from tests.support.clusters import running_cluster
 from tests.support.commands import wait_until
 from tests.support.scripts import (
+    EMBEDDED,
     NO_SCOUTS,
     ORACLE,
     SCRIPT,
@@ -98,6 +99,16 @@ def test_results_hold_the_very_strings_and_tuples_that_they_would_inline(cluster
     expected, actual = run_with_oracle(cluster.runner, tmp_path, {SCRIPT: PRELUDE + IDENTITIES})
     assert_same(expected, actual)
     assert actual.report["nested: done"] >= 1
+
+
+def test_a_task_does_not_count_as_reading_the_file_that_its_calls_are_in(tmp_path):
+    for comment, skipped in ("", 0), ("# An edit.", 1):
+        write_files(tmp_path, {SCRIPT: PRELUDE + ENSEMBLE.replace("(12)", "(2)") + comment})
+        if comment:  # Whoever had looked at the file would find a link now.
+            (tmp_path / SCRIPT).rename(tmp_path / "moved.py")
+            (tmp_path / SCRIPT).symlink_to("moved.py")
+        actual = EMBEDDED.run(tmp_path, options=["--reuse", "--job", "edited"])
+        assert actual.report["skipped"] == skipped, str(actual)
 
 
 def test_waiting_tasks_that_outnumber_the_slots_all_end(tmp_path):

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 from tessel.protocol.framing import Message
 from tessel.protocol.nested import BRIEF_SECONDS, RanInline
 from tessel.values.modules import is_user_file
+from tessel.worker.files.table import Table
 from tessel.worker.nested.attributes import Attributes
 from tessel.worker.nested.entrances import Entrance
 from tessel.worker.nested.inner import unsealed_uses
@@ -40,7 +41,8 @@ class _Inline(NamedTuple):
 
 
 class Watcher:
-    def __init__(self, describe: Callable[[Program], Context]) -> None:
+    def __init__(self, describe: Callable[[Program], Context], table: Table) -> None:
+        self._table = table
         self._describe, self._owner = describe, (os.getpid(), get_ident())
         self._running: list[_Inline] = []
         self._tallies: dict[tuple[str, int], RanInline] = {}
@@ -98,6 +100,12 @@ class Watcher:
             entrance.brief_calls, entrance.rests_until = 1, perf_counter() + _REST_SECONDS
             entrance.close()
             return False
+        with self._table:  # A look at whose a file is must not count as the task's use of it.
+            return self._decide(entrance, values, callers)
+
+    def _decide(
+        self, entrance: Entrance, values: tuple[Any, ...], callers: list[FrameType]
+    ) -> bool:
         if not (line := next((f for f in callers if is_user_file(f.f_code.co_filename)), None)):
             return False  # A wrapper is calling the task itself.
         advice = entrance.advice
