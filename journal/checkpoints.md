@@ -69,6 +69,7 @@ A task on two machines always started afresh. The agent that starts its ranks li
 ## What is left
 
 - A large file that changes in part is sent whole. Recipes could send only its blocks.
-- The first attempt's reads of environment variables and of library state are not carried on.
+- The first attempt's uses of caches, libraries and global generators are not carried on. Nor were its reads of environment variables, at first,
+  and a model-run test got a wrong answer from each kind but libraries, which it did not reach. The index now has the variables' names.
 - The simulator drew a case that has nothing to do with checkpoints. A caretaker put the last copy of a value on a node that had died silently and come back, and the woken master,
   which still took the old process for alive, made the value again. The checker now allows a remake whenever all copies are on such nodes.

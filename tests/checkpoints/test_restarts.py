@@ -135,15 +135,26 @@ def test_a_resume_takes_it_only_if_the_task_would_read_the_same(study, change, f
     assert starts(actual) == [first]
 
 
-def test_what_was_read_before_the_checkpoint_is_checked_as_the_call_retires(study, own_cluster):
-    """The second attempt never opens the file, which the earlier task has yet to write."""
+@pytest.mark.parametrize(
+    ("change", "read"),
+    [
+        ("write('undeclared', 100)", "number_in('undeclared')"),
+        ("os.environ['FACTOR'] = '7'", "os.environ.get('FACTOR', 1)"),
+        ("os.environ['FACTOR'] = '7'", "subprocess.getoutput('echo ${FACTOR:-1}')"),
+    ],
+    ids=["file", "variable", "variable of a program"],
+)
+def test_what_was_read_before_the_checkpoint_is_checked_as_the_call_retires(
+    study, own_cluster, change, read
+):
+    """The second attempt never reads what the earlier task has yet to change."""
     expected = study.write(
-        EARLIER
-        + """
+        EARLIER.replace('write("undeclared", 100)', change)
+        + f"""
 @task
 def model():
     if not os.path.exists("year"):
-        write("total", number_in("undeclared"))
+        write("total", {read})
     for year in years(number_in("year")):
         write("year", year + 1)
     stall("end")

@@ -1,8 +1,9 @@
 """`tessel.checkpoint()`, and starting a call from one. `core/checkpoints.py` keeps them.
 
 An attempt that starts from a checkpoint is made to look like one long attempt. It gets the changes
-to the private tree (`files`), the view's notes of what was used (`findings`), and what was printed
-(`printed`). So all that follows a call, from its worker's checks to its retirement, is as ever.
+to the private tree (`files`), the view's notes of what was used (`findings`), what was printed
+(`printed`), and the names of the environment variables that were read. So all that follows a call,
+from its worker's checks to its retirement, is as ever.
 
 A checkpoint is used only if the call has the same code, arguments and inputs (its *key*), and would
 find the same in each undeclared file that was read. Otherwise the call starts afresh.
@@ -22,6 +23,7 @@ from types import FrameType
 import xxhash
 from msgspec.structs import replace
 
+from tessel.intercept import variables
 from tessel.protocol import offers
 from tessel.protocol.checkpoints import KEPT, Save, Unsaved
 from tessel.protocol.framing import Message
@@ -39,7 +41,7 @@ from tessel.worker.nested.entrances import Entrance
 from tessel.worker.storage import Inputs, NodeFault
 
 #: An index ends with this. It holds the view's flags, so a change to those needs a new one too.
-STAMP = b"checkpoint.1"
+STAMP = b"checkpoint.2"
 #: Beyond its first few checkpoints, a worker spends this part of its time on them, and so many
 #: seconds in a burst. It skips the others.
 _FIRST_FEW, _SHARE, _BURST_SECONDS = 4, 0.1, 3.0
@@ -97,13 +99,14 @@ class Checkpoints:
                 index = bytes(inputs.whole(*extents[0]))
                 if not index.endswith(STAMP):
                     return
-                key, changes, found, printed = marshal.loads(index)
+                key, changes, found, printed, read = marshal.loads(index)
                 start = files.Start(self._sandbox)
                 if key != self._key(call) or not files.have_folders(changes, start):
                     return
                 if findings.take_on(found, self._sandbox, start, self._viewer):
                     self.progress = _Progress(call, Printed(*printed), files.Stock(set(places)))
                     files.put_back(changes, start, lambda each: inputs.whole(*places[each]))
+                    variables.note_earlier_reads(read)
         except OSError as error:
             raise NodeFault(error) from None
 
@@ -175,7 +178,8 @@ class Checkpoints:
                 self._note_nothing(progress)
             # After the files, so that it has all that those were made from.
             found = findings.take(sandbox, start, self._viewer)
-            index = marshal.dumps((self._key(call), changes, found, printed)) + STAMP
+            read = variables.keys_read()
+            index = marshal.dumps((self._key(call), changes, found, printed, read)) + STAMP
             parts.insert(0, make_part([index], self._outbox))
             if self.running is not call:  # This is another thread, and the files are being stored.
                 raise Refusal
