@@ -105,6 +105,16 @@ LOOPS = {
                 table.write(f"{float(score(m, m in BAD))}\\n")
         """,
     ),
+    "never-closed": (
+        2,
+        2,
+        """
+        table = open("table.csv", "w")
+        for m in MEMBERS:
+            table.write(f"{m}\\n")
+            print(float(score(m, m in BAD)))
+        """,
+    ),
     "one-path": (
         2,
         2,
@@ -221,6 +231,26 @@ STOPPING = {
         finally:
             Path("done").write_text(str(done))
         """,
+    "must see no later turn": """
+        def members(done):
+            try:
+                yield from MEMBERS
+            finally:
+                Path("done").write_text(str(done))
+        for m in members(done := []):
+            done.append(float(score(m, m in BAD)))
+        """,
+    "the `excepthook` in": """
+        done = []
+        sys.excepthook = lambda *_: print(done)
+        for m in MEMBERS:
+            done.append(float(score(m, m in BAD)))
+        """,
+    "a program or thread": """
+        child = subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+        for m in MEMBERS:
+            print(float(score(m, m in BAD)))
+        """,
     "may catch the error": """
         try:
             for m in MEMBERS:
@@ -238,7 +268,7 @@ STOPPING = {
 
 
 def study(loop, bad=(1, 4)):
-    imports = "import json, logging, shutil, zipfile\n"
+    imports = "import json, logging, shutil, subprocess, sys, zipfile\n"
     source = imports + with_imports(PRELUDE + textwrap.dedent(loop))
     return {SCRIPT: source, "bad.json": str(list(bad))}
 

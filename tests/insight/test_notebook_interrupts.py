@@ -167,7 +167,7 @@ def test_later_changes_of_files_go_back(notebook, how, tmp_path):
         copy("raw", "shared"), table.write("before\\n")
         await_calls()
         copy("raw", "out", how)
-        os.remove("raw"), table.write("after\\n"), table.flush()
+        os.remove("raw"), table.write("after\\n"), table.flush(), table.write("more")
         pathlib.Path("done").write_text("done")
         tessel.sync([copy("other", "old"), copy("other", "shared")]) if how == "raise" else 0
         copy("out", "shared"), copy("out", "shared")
@@ -192,6 +192,21 @@ def test_an_interrupt_just_after_the_last_line_is_not_lost(notebook):
     """)
     cell = notebook.finish(request)
     assert cell.error == "KeyboardInterrupt" and "has cancelled" in cell.stderr
+
+
+def test_an_interrupt_as_the_job_starts_leaves_it_usable(notebook):
+    request = notebook.start("""
+        import signal
+        from tessel.script.start import naming
+        def start_embedded(*arguments, start=naming.start_embedded):
+            embedded = start(*arguments)
+            signal.raise_signal(signal.SIGINT)
+            return embedded
+        naming.start_embedded = start_embedded
+        result = advance(0, "hang")
+    """)
+    assert notebook.finish(request).error == "KeyboardInterrupt"
+    assert notebook.run("print(square(3))").stdout == "9\n"
 
 
 def test_a_handler_of_the_interrupt_keeps_its_work(notebook, tmp_path):

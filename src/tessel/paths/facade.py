@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterator
 from pathlib import Path, PosixPath
 from typing import Any, NamedTuple
 
-from tessel import undo
 from tessel.client.link import JobStopped, Link
 from tessel.intercept import observer
 from tessel.paths import change_times, databases, deeds, grounds, hooks, spent
@@ -433,8 +432,7 @@ class Files:
 
         All must have been published. Raise OSError, with nothing changed, if the folder is full.
         """
-        with undo.paused():
-            count = self.past_failure.save(ticket, folder) if folder else 0
+        count = self.past_failure.save(ticket, folder) if folder else 0
         self._publisher.publish(self._undo_since(ticket, missing := list[str]()))
         self.parts.names.forget()
         if missing:

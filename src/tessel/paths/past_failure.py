@@ -68,7 +68,11 @@ class PastFailure:
 
     def save(self, ticket: int, folder: str) -> int:
         """Copy all that was written after a failed call to a folder. Return how many files."""
-        flush_open_files()
+        flush_open_files()  # The undo log must see that.
+        with undo.paused():
+            return self._save(ticket, folder)
+
+    def _save(self, ticket: int, folder: str) -> int:
         for top in filterfalse(self._is_shells, self._run.changed_since(2 * ticket)):
             for path, status in walk(top):
                 if not (S_ISDIR(status.st_mode) or undo.is_placeholder(path) or _is_scratch(path)):

@@ -26,7 +26,7 @@ RAN_ON = (
 _FAILED = "{0.name} failed at line {0.line}"
 _CANCELLED = "the interrupt has cancelled the unfinished calls, from {0.name} at line {0.line} on"
 _BACK = "Files, and the objects that tasks write, are as at that call"
-_VARIABLES = "What later lines have done to other variables stands"
+_VARIABLES = "What later lines have done in memory stands, as does all that they have synced"
 
 
 def obstacle(salvage: "Salvage", files: Files, link: Link, first: int) -> str:

@@ -12,6 +12,7 @@ from tessel.script.failures import Failures
 from tessel.script.keep_going import summary, witnesses
 from tessel.script.keep_going.skipper import Incomplete, Skipper
 from tessel.script.printing.output import Output
+from tessel.script.start import stranded
 from tessel.system.removal import remove
 from tessel.usercode.catchers import Catchers
 from tessel.usercode.gating import skips, sources, turns
@@ -65,11 +66,13 @@ class KeepGoing:
         self._begin(ticket)
         self._link.wait()
         account.failed = self._failures.uncaught_from(ticket)
-        with unwatched, undo.paused():
+        with unwatched:
             try:
-                remove(account.folder)
+                with undo.paused():
+                    remove(account.folder)
                 account.files = self._files.past_failure.save(ticket, account.folder)
-                account.has_text = self._output.save_held(f"{account.folder}/{summary.TEXT}")
+                with undo.paused():
+                    account.has_text = self._output.save_held(f"{account.folder}/{summary.TEXT}")
             except OSError as error:
                 account.trouble = str(error)
 
@@ -101,6 +104,8 @@ class KeepGoing:
         link, failures = self._link, self._failures
         if why := witnesses.cleanup_around(frame):
             return why
+        if self._files.programs.are_running() or stranded.has_threads():
+            return "a program or thread of the script's is running, and must see no later turn"
         if (own := failures.ticket_of(error)) is None:
             return "a handler has called tasks since the failure"
         link.wait_aside(lambda: link.settled > own or bool(failures.earliest_unseen()))

@@ -5,10 +5,12 @@ import ctypes
 import functools
 import gc
 import os
+import signal
 import sys
+import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from tessel.ambient import display
@@ -48,7 +50,8 @@ def start_hosted() -> engine.Engine:
         options = options._replace(job=name, is_resumable=False)
     display.shell = shell = ipython()
     origin.has_shell = shell is not None
-    session = startup.start_session(options)
+    with _first_interrupt_held(is_wanted=shell is not None) as interrupts:
+        session = startup.start_session(options)
     if shell:
         from tessel.script.start.notebook import Cells
 
@@ -57,7 +60,32 @@ def start_hosted() -> engine.Engine:
         session.publishes_each_call = True
     finish_at_exit(session, _watch_exits() if options.is_resumable else lambda: None)
     _watch_shutdown()
+    if interrupts:
+        signal.raise_signal(signal.SIGINT)  # The cell gets it as the call begins.
     return session
+
+
+@contextmanager
+def _first_interrupt_held(*, is_wanted: bool) -> Iterator[list[int]]:
+    """A half-built job would stand in the next cell's way. A second interrupt still counts."""
+    held: list[int] = []
+
+    def hold(number: int, _: object) -> None:
+        held.append(number)
+        signal.signal(number, signal.default_int_handler)
+
+    is_usual = signal.getsignal(signal.SIGINT) is signal.default_int_handler
+    if (
+        is_wanted := is_wanted
+        and is_usual
+        and threading.current_thread() is threading.main_thread()
+    ):
+        signal.signal(signal.SIGINT, hold)
+    try:
+        yield held
+    finally:
+        if is_wanted:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def begin_hosted() -> None:
