@@ -212,3 +212,19 @@ def test_a_restart_after_an_interrupt_keeps_the_finished_cells_files(notebook, t
         later.run(SETUP)
         assert (tmp_path / "result").read_text() == "2"
         assert not (tmp_path / "done").exists()
+
+
+@BOTH
+def test_the_kernel_leaves_a_working_directory_that_has_gone_back(notebook, how, tmp_path):
+    notebook.run(f"""
+        called = pathlib.Path(tessel.untracked({str(tmp_path / "called")!r}))
+        @task
+        def slow(how):
+            while not called.exists():
+                time.sleep(0.02)
+            stop(how)
+    """)
+    cell = "slow(how), os.makedirs('runs/1'), os.chdir('runs/1'), called.touch();"
+    assert "working directory is now" in cut_short(notebook, cell, how).stderr
+    notebook.run("pathlib.Path('raw').write_text('raw'), copy('raw', 'out');")
+    assert (tmp_path / "out").read_text() == "raw" and not (tmp_path / "runs").exists()

@@ -5,7 +5,10 @@ what that call was to read. So their changes of files go back, as in a script th
 and `script.salvage` does the same for variables.
 """
 
+import os
 import shlex
+from contextlib import suppress
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from tessel.client.link import Link
@@ -49,6 +52,7 @@ def find(failures: Failures, shown: BaseException | None, link: Link, first: int
 def go_back(files: Files, cut: Report, site: Site, folder: str, inexact: list[str]) -> str:
     """Return what to tell the user."""
     what = (_CANCELLED if cut.crash == CANCELLED else _FAILED).format(site)
+    before = _directory()
     try:
         count = files.go_back(cut.ticket, folder)
     except OSError as error:
@@ -56,9 +60,24 @@ def go_back(files: Files, cut: Report, site: Site, folder: str, inexact: list[st
         what += f". There is no room to save what was written since ({error.strerror})"
         count = files.go_back(cut.ticket, "")
     parts = [what, ", but ".join([_BACK, *inexact]), _VARIABLES]
+    if before and _directory() != before:
+        parts.append(f"The working directory is now {_enter_nearest(before)}")
     if count:
         parts.append(
             f"To get the {plural(count, 'file')} written since, before the kernel ends:"
             f" cp -RT {shlex.quote(folder)} others"
         )
     return ". ".join(parts)
+
+
+def _directory() -> str:
+    with suppress(FileNotFoundError):
+        return os.getcwd()
+    return ""
+
+
+def _enter_nearest(path: str) -> Path:
+    """A later line had made this folder, so it has gone aside. What is written there is lost."""
+    nearest = next(each for each in (Path(path), *Path(path).parents) if each.is_dir())
+    os.chdir(nearest)
+    return nearest
