@@ -107,12 +107,7 @@ def read_files(folder):
 def _describe(path):
     mode = path.lstat().st_mode
     content = path.read_bytes() if stat.S_ISREG(mode) else None
-    try:
-        return stat.filemode(mode), os.readlink(path) if stat.S_ISLNK(mode) else content
-    except OSError as error:
-        if error.errno != errno.EINVAL:
-            raise
-        return _describe(path)  # A killed run's watcher has just put a file back over its link.
+    return stat.filemode(mode), os.readlink(path) if stat.S_ISLNK(mode) else content
 
 
 def run_with_oracle(runner, tmp_path, files, *, options=(), **how):
