@@ -35,7 +35,19 @@ What compiled code changes unseen, only for arguments that the script never pass
 ## A loop that only collects results
 
 Its first long wait loads the scouts' code, and may fork one in vain. Collecting 5,000 empty calls took 0.26 to 0.50 s, for 0.27 to 0.41 with run-ahead off, in four pairs of runs.
-With the four cores overloaded, six pairs took 3.3 to 9.1 s, for 2.3 to 3.7. That was not traced.
+With the four cores overloaded, six pairs took 3.3 to 9.1 s, for 2.3 to 3.7. The first guess was that scouts were forked again and again, but a trace showed one
+spine that never ended. Only the turns that it skipped counted as barren. Where the values were ready it fetched each of them, one at a time, beside the script, and the master served both.
+
+A ready value now counts as a barren turn if no loop around has made a call, and otherwise as 1/32 of one, since a member may read many before its first call.
+Waits in loops with no calls also no longer keep the script following each turn. These are seconds to collect, with the script's CPU seconds, from one run each on four
+overloaded cores. The first result takes 0.3 s, so that a spine is forked, and the others are done.
+
+| Results | Run-ahead off | Before | After |
+| --- | --- | --- | --- |
+| 5,000 | 0.74 (0.15) | 0.74 (0.22) | 0.63 (0.17) |
+| 50,000, in a script that holds 1 GB | 2.14 (1.06) | 4.90 (1.68) | 2.72 (1.33) |
+
+The spine now ends after 30 ms of CPU. A comprehension that only collects gets no spine at all.
 
 ## Other ways of avoiding a wait
 

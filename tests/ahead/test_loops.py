@@ -474,6 +474,34 @@ for result in [model(member, counts=False) for member in range(MEMBERS)]:
     assert "no scout" not in run(THREAD + text).stderr
 
 
+@pytest.mark.parametrize(
+    ("count", "loops"),
+    [(200, "for each in results:"), (2400, "for row in zip(results):\n  for each in row:")],
+)
+def test_a_spine_does_not_fetch_all_results_beside_the_script(runner, tmp_path, count, loops):
+    text = f"""
+@task
+def endless():
+    time.sleep(999)
+
+@task
+def same(member):
+    return member
+
+results = [same(member) for member in range({count})]
+tessel.barrier()
+results = [endless(), same(-1), *results]
+{loops}
+    tessel.sync(each)
+"""
+    write_files(tmp_path, {"work/script.py": PRELUDE + text, "trace": ""})
+    trace = tmp_path / "trace"
+    env = AHEAD | {"TESSEL_AHEAD_TRACE": str(trace)}
+    with runner.start(tmp_path / "work", args=[""], env=env) as running:
+        running.wait_for(lambda: "ends, after" in trace.read_text(), "the spine's end")
+    assert "its turns make no calls" in trace.read_text()
+
+
 @pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGINT])
 def test_no_scout_outlives_the_script(runner, tmp_path, ending):
     token = os.urandom(6).hex()

@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from tessel.script.ahead.forking import Forker
 
 _MOST_BARREN = 64  # Turns in a row that a spine leaves with no call made.
+_BARREN_FETCH = 1 / 32  # Of such a turn: a value that is ready, where a call may yet follow.
 _MOST_DRY = 256  # Calls and waits in one turn, on values that are not the true ones.
 _MOST_REMEMBERED = 1024  # Versions of skipped turns. Each finisher pays for what a spine gathers.
 _PACE_CALLS = 64
@@ -111,7 +112,8 @@ class Spine(_Scout):
     def __init__(self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn) -> None:
         super().__init__(link, forker, known, scope)
         self._leaving: tuple[Turn, Catcher] | None = None
-        self._barren = self._dry = self._unpaced = self._found = 0
+        self._barren: float = 0
+        self._dry = self._unpaced = self._found = 0
         self._lane = Lane(known.slots)
         self._has_turned = {number for number, it in known.stack.habits.items() if it.has_turned}
         self._habit = (self._free_turns() or [scope])[-1].loop.habit
@@ -151,6 +153,8 @@ class Spine(_Scout):
                 with self._lane.idle():
                     link.hold_back()
             elif link.obtain(wait, is_patient=False):
+                # Or it would fetch all of a long list of results, one by one, beside the script.
+                self._count_barren(1 if self._stack.only_collects() else _BARREN_FETCH)
                 return None
             if finisher := self._hand_over():
                 return finisher
@@ -339,8 +343,8 @@ class Spine(_Scout):
             self._link.say(words.write(words.Word.DONE, self._habit.number, self._found))
         super().end(why)
 
-    def _count_barren(self) -> None:
-        self._barren = 0 if self._calls else self._barren + 1
+    def _count_barren(self, share: float = 1) -> None:
+        self._barren = 0 if self._calls else self._barren + share
         if self._barren > _MOST_BARREN:
             self.end("its turns make no calls")
 
