@@ -76,6 +76,10 @@ for writing, has loaded a compiled library of its own, or has replaced a library
 
 To reach 50,000 calls a second on that machine takes a further 0.57. By the estimates above, only the whole call in C gives that.
 
+A second look, with run-ahead on by default, found no small gain. In a profile of the full-size job's script (248,000 calls, 32 µs each on overloaded cores), the
+interpreter had 70% of the time, the kernel 13% and Tessel's C about 10%. Other threads than the main one took 11% of the process's CPU time. Run-ahead adds one frame to a
+call, `AheadLink.submit`, which the budgets leave out because they are counted with it off. Timed alone, that frame takes about 0.1 µs, so it was not moved into C.
+
 ## Wrong guesses
 
 - That retirement was a third of the cost. Routine reports already retired in runs, for about 5 µs a task. The rest of that figure is threads that wake
