@@ -65,6 +65,15 @@ Three of `bench/loops/latest` fell short at their only unseen run. What follows 
 | `neuro` | It draws from a shared generator between two calls. A probe compares only first calls, so two members had to go wrong. | The text says so. Such a loop is carried as soon as it needs finishers. | 45 |
 | `structures` | Two waves of members, of up to 51 s in a run of 60. Nothing is learned until the script has passed one. | None. Taking turns from the start would delay every lookout, and double each early waste. | |
 
+## Old and new in turn
+
+[The table](../bench/loops/README.md#figures) has both commits. Of the thirteen, only `overturning_threshold` gained by more than the runs' spread. `flood_frequency` lost about 0.6 s in both rounds, and `larval_drift` 0.9 and 3.5 s.
+Running all at once was a poor choice: it cost the loops that are bound by the script's own turn a fifth or more, in both commits. Three things were seen and not traced:
+
+- `soil_namelist` took 64 s and over 80 s in the first round of each commit, and 24 s in the second. It adopted nearly all its calls.
+- `climate_ppe` had printed its last line, but not ended, at 90 s.
+- `overturning_threshold` on 256 slots took 45 s, and the old commit 38 s. The new one shared the machine with three other runs. But more finishers, each forked earlier, may be a real cost there.
+
 ## Scripts that never wait
 
 Times had varied by more than the 2% in question. These are millions of instructions in the script's process, start-up included, counted by Cachegrind with `TESSEL_AHEAD` at 0 and 1, once each.

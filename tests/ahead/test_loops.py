@@ -141,9 +141,14 @@ LOOPS = {
             os.environ["SEEN"] = "1"
         """,
     "changes the process in a later turn": """
+        done = set()
         for member in range(MEMBERS):
             first = float(model(member, counts=False))
-            print(model(member, first, counts=member == WAITS or "SEEN" in os.environ))
+            if "SEEN" in os.environ and WAITS not in done:  # A finisher has become the spine.
+                meet(member, True)  # Not in a task, whose worker would end with it, unseen.
+                time.sleep(999)
+            print(model(member, first, counts=member == WAITS))
+            done.add(member)
             if member == WAITS + 1:
                 import colorsys
                 os.environ["SEEN"] = "1"
