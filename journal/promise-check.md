@@ -568,3 +568,35 @@ and a library's blocks and assignments. Some runs had run-ahead, twins, killed w
 - The node's budget, bounded commits at scale, false claims of `stateless=True`, and borrowed tables.
 - Faults came faster than jobs could end in the three runs with two jobs.
 - No run is of the round's last code.
+
+## With run-ahead on by default
+
+A model-run checker that had written none of the code ran it on four cores of a machine whose load was 65 to 200. It aimed at 500 faults.
+**402 faults gave no wrong answer and no loss, but only two runs of five were clean.** The last three had six lanes, two users and jobs of 500 or 700 calls, to save time.
+
+| Seed | Code | Heads | Options | Faults | Toured | Twins that won | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 301 | 89c3d2f1 | 3 | `--ahead` | 60 | 0 | 0 | V, W |
+| 302 | 89c3d2f1 | 3 | `--tours` | 61 | 12,282 | 0 | |
+| 303 | 70edff9e | 1 | `--tours --ahead --twins` | 113 | 2,066 | 0 | X |
+| 304 | 05cb363f | 1 | The same, and `--undeclared` | 134 | 1,010 | 2 | |
+| 305 | 05cb363f | 1 | `--tours --ahead --twins` | 34 of 90 | 880 | 3 | Y |
+
+| | What happened | Cause | Outcome |
+| --- | --- | --- | --- |
+| V | Three jobs never finished, and each showed a result with no attempt. | The checker's own time limit ended the run after its last fault, so their output was never recorded. | Those three are not judged. |
+| W | One done task was made again, just after one node was paused and another wiped. | It looks like a [remake](remakes.md), which `no_rerun` allows only with `--remakes`. The task was not identified. | **Open.** The rule is unchanged. |
+| X | After a task's failure, a resume ran two done `Accumulate` calls again. Output and files were right. | Not found. A node was lost in the first run. The story is `fail_study`, with `544525 150 updates libraries rows accumulate own_writes with_options undeclared folders`. | **Open.** A try with no fault ran out of time. |
+| Y | `cancel_job` found no job to strike for three minutes, which ended the run. Every job finished, and was right. | Probably the six lanes' other faults held both jobs. | Not run again. |
+
+The load makes no nested calls and no checkpoints. Scripts written by hand were compared with the oracle, on three local nodes:
+
+| Feature | Cases | Faults | Result |
+| --- | --- | --- | --- |
+| Nested calls | 44, of which 32 ran calls apart; 4 with faults; 15 resumed, most after an edit | Killed nodes and scripts, Ctrl-C | Right |
+| Checkpoints | 7 | The same | Right |
+| Large sums | 7 | Killed nodes and scripts | Right |
+| Large folders read in part | 6 | The same | Five right. One was refused, for a write to a hard link. |
+| One output name for all members | 8 | A killed node | Right, but run-ahead gave at most one of the 32 calls |
+| `--keep-going` | 11 | None | Five left a wrong file or refused the resume, at 46930587: an unclosed file, a generator's `finally`, `sys.excepthook`, `__del__`, and a piped child |
+| Interrupts in a notebook | 8 | None | Two, during the first call, made the kernel hang, at 70edff9e |
