@@ -6,7 +6,7 @@ A resumed run has none at hand at first, and fetches one of each sort.
 """
 
 from itertools import accumulate, compress, groupby, pairwise, repeat
-from operator import and_, gt, not_, sub
+from operator import and_, ge, gt, not_, sub
 from typing import Any
 
 from tessel.core.columns import gather, spans
@@ -98,5 +98,8 @@ class PlainReports:
         kinds = map(graph.scripts_kinds.__getitem__, gather(tasks.kind, rows))
         first = gather(tasks.ticket, rows), kinds, gather(tasks.site, rows), repeat(False), texts
         inputs = [tuple(own) if used else () for own, used in zip(read, uses, strict=True)]
-        last = uses, self._floors(rows), inputs, map(bool, gather(tasks.attempt, rows))
+        floors = self._floors(rows)
+        # A skipped call has an attempt too, if a scout was shown its record. But that ran nothing.
+        are_ahead = map(and_, map(bool, gather(tasks.attempt, rows)), map(ge, floors, repeat(0)))
+        last = uses, floors, inputs, are_ahead
         return list(map(Report, *first, repeat(""), *last))

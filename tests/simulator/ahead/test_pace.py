@@ -101,6 +101,25 @@ def test_a_resume_shows_scouts_the_steps_that_were_done(tmp_path):
     assert len(world.checker.executions) <= members * (years + 1)
 
 
+def test_a_skipped_call_has_not_run_ahead_though_a_scout_was_shown_its_record(tmp_path):
+    """Or the script would doubt its reads of files that the resume has written anew."""
+    later = [((0, number), {"prints": True}) for number in range(8)]
+    world = begin(tmp_path, waiting_script(*later))
+    for is_resume in False, True:
+        if is_resume:
+            world.run.kill()
+            world.start_run()
+        pass_time(world, 0.5)
+        scout = Puppet(world)
+        for place, (args, how) in enumerate(later, 2):
+            scout.call(place, programs.call(*args, seconds=0.1, **how))
+        pass_time(world, 1)
+    finish(world)
+    graph, reports = world.run.master.graph, world.run.reports
+    assert graph.skipped == len(later) and all(graph.tasks.attempt[2 : graph.count])
+    assert [(each.floor, each.is_ahead) for each in reports] == [(-1, False)] * len(later)
+
+
 @pytest.mark.parametrize(("guess", "is_taken"), [(b"0", False), (b"2", True)])
 def test_a_resume_takes_no_attempt_that_was_wrong_about_an_old_file(tmp_path, guess, is_taken):
     world = begin(tmp_path, waiting_script(((0, REPLACING_TEXT % "2"), {})))
