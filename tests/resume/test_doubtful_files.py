@@ -103,6 +103,24 @@ def test_a_withdrawn_run_gives_back_a_large_output_that_it_replayed(stop, cluste
     assert (work / "restart").read_bytes() == restart
 
 
+def test_a_withdrawn_run_can_look_at_files_as_it_exits(stop, cluster):
+    """By then its log is cut to size, and still mapped. These looks would fill pages."""
+    script = """
+class Late:
+    def __del__(self, access=os.access, write=os.write):
+        for number in range(100):
+            access(f"{number:0200}", 0)
+        write(1, b"looked")
+late = Late()
+os.path.exists("gain")
+"""
+    work = stop('Path("gain").touch()')
+    write_files(work, {SCRIPT: HEAD + script})
+    outcome = cluster.runner.run(work)
+    assert (outcome.status, outcome.stdout) == (1, "looked"), str(outcome)
+    assert "This run is undone" in outcome.stderr and (work / "gain").exists()
+
+
 def test_a_file_of_a_version_that_is_never_on_disk_does_not_return(stop, cluster):
     script = """
 @tessel.task

@@ -46,6 +46,7 @@ static Table *table;
 static Mapping newest[FILES], mappings[MAX_MAPPINGS];
 static int mapping_count;
 static bool is_onlooker;
+static bool is_sealed; /* The log has been cut to size, so a write past its end would be SIGBUS. */
 static THREADS_OWN struct {
     int depth;
     Table *table;
@@ -150,6 +151,7 @@ int open_logs(const char *run, Role role) {
         return -EPROTO;
     table = (Table *)its_table;
     is_onlooker = role == ONLOOKER;
+    is_sealed = false;
     shared = &table->shared;
     /* A mapping keeps its file's lock, and follows a fork. */
     if ((role != ONLOOKER && (error = map(hold_file("alive", 0), 1)) < 0) ||
@@ -320,6 +322,8 @@ static void begin_step(void) { shared->steps = (shared->steps + 1) % (1 << 23); 
 /* The record's address never changes. If it could not be written, that is of a stand-in. */
 Record *add_record(Log log, char kind, const char *path, Facts facts) {
     static Record unwritten;
+    if (is_sealed)
+        return &unwritten;
     if (log == LOG && (kind == OLD_SIZE || kind == OLD_FILE || kind == OLD_FOLDER || kind == ROWS ||
                        (kind == MOVED && !strstr(facts.other, STORE_NAME))))
         place_marker(path);
@@ -349,7 +353,7 @@ Record *add_record(Log log, char kind, const char *path, Facts facts) {
 
 /* Of the record that LOG has just been given, or 0. */
 long offset_of(const Record *record) {
-    return head->gave_up ? 0 : (char *)record - newest[LOG].start;
+    return head->gave_up || is_sealed ? 0 : (char *)record - newest[LOG].start;
 }
 
 Record *record_at(long offset) {
@@ -417,6 +421,13 @@ void *slot_for(Key key, size_t bytes) {
 void tessel_log_expect_update(const char *path) {
     if (take_log_lock()) {
         place_marker(path);
+        give_log_lock();
+    }
+}
+
+void tessel_log_end_records(const char *run) {
+    if (take_log_lock()) {
+        is_sealed |= !strcmp(run, run_folder());
         give_log_lock();
     }
 }

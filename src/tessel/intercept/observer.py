@@ -61,6 +61,11 @@ def detach() -> None:
     _library.tessel_log_detach()
 
 
+def end_records(run: str) -> None:
+    """If this process belongs to that run, which is fenced and sealed, have it log no more."""
+    _library.tessel_log_end_records(os.fsencode(run))
+
+
 def finish() -> None:
     """Let all of the run's processes go on unobserved."""
     _library.tessel_log_finish()

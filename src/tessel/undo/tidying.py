@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from tessel.intercept import observer
 from tessel.intercept.layout import HEAD_BYTES
 from tessel.intercept.preload import loaded
 from tessel.system.removal import discard_folder, remove
@@ -36,6 +37,7 @@ def sweep(run: LoggedRun) -> None:
 
 def shrink(run: LoggedRun) -> None:
     """Remove what only a live run could use, once it is sealed."""
+    observer.end_records(run.folder)  # A withdrawn run seals itself, and still maps its log.
     for name in _LIVE_ONLY:
         Path(run.folder, name).unlink(missing_ok=True)
     os.truncate(run.log.file, HEAD_BYTES + run.log[Head.LENGTH])
