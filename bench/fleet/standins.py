@@ -21,6 +21,7 @@ from tessel.node.directory import DataDirectory
 from tessel.node.main import serve_node
 from tessel.node.workers import WorkerPool
 from tessel.protocol.heads import Member
+from tessel.protocol.nodes import Returned
 from tessel.protocol.work import Body, Finished
 
 CLUSTER, OWED, SLOTS, NAMES = Path(sys.argv[1]), Path(sys.argv[2]), int(sys.argv[3]), sys.argv[4:]
@@ -30,6 +31,7 @@ class SharedWorker:
     """To its pool, this is the session."""
 
     is_claimed = has_ended = False
+    holds_outcomes = has_units = True  # Its nodes may, so the pool keeps its template.
 
     def __init__(self, session, folder):
         self.attach, self.line, self.users = session.attach, session.line, 0
@@ -40,6 +42,12 @@ class SharedWorker:
         self._queue.append((workers, unit, kind, work))
         if len(self._queue) == 1:
             self._start_next()
+
+    def drop(self, workers, unit):
+        """Its inputs may now be deleted. If it has begun, it goes on, and may end with Corrupt."""
+        for waiting in list(self._queue)[1:]:
+            if waiting[:2] == (workers, unit):
+                self._queue.remove(waiting)
 
     def on_text(self, pipe, text):
         sys.stderr.buffer.write(text)
@@ -63,7 +71,7 @@ class SharedWorker:
             if outcome.continuing:
                 workers.report(unit, news)
                 return
-        else:
+        elif isinstance(news, Returned):
             news.unit = unit
         asyncio.get_running_loop().call_later(delay, workers.report, unit, news)
         self._queue.popleft()
@@ -115,6 +123,12 @@ class Workers:
     def unfence(self, unit):
         pass
 
+    def discard_remains(self, unit):
+        pass
+
+    def take_last_look(self, look):
+        self._session.line.send(look)  # These scripts' tasks leave no helpers.
+
     def skip_unshown(self):
         pass
 
@@ -123,6 +137,7 @@ class Workers:
 
     def kill(self, unit):
         self._units.remove(unit)
+        self._worker.drop(self, unit)
 
     def close(self):
         self._units.clear()
