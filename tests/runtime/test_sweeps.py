@@ -9,7 +9,7 @@ import pytest
 
 from tessel.protocol.work import Body, Call, Lane
 from tessel.store.parts import checksum
-from tessel.values import codec, recorder
+from tessel.values import codec, recorder, slabs
 from tessel.values.plain_logs import NotPlain
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tessel.worker.sweeping import Sweep
@@ -141,6 +141,26 @@ def test_slabs_make_the_bytes_that_a_whole_replay_stores(update, dtypes, tmp_pat
     lanes.first()
     recorder.replay(total, lanes.log, lanes.log)
     assert len(lanes.feeds) > 1 and lanes.second() == b"".join(codec.encode([total]))
+
+
+@pytest.mark.parametrize("rest", [0, 1, 2, 5, slabs.GRAIN - 1])
+@pytest.mark.parametrize("dtype", "fdFD")
+def test_the_last_few_items_get_the_bits_of_the_wholes_tail(dtype, rest, tmp_path):
+    """By themselves, they would be multiplied with other rounding, and keep the other NaN."""
+    angles = np.random.default_rng(0).random((9, 2 * slabs.GRAIN + rest))
+    values = np.exp(1j * angles) if dtype in "FD" else np.copysign(np.nan, angles - 0.5)
+    total, *factors = values.astype(dtype)
+
+    def turn(total):
+        for factor in factors:
+            total *= factor
+
+    lanes, last = Lanes(tmp_path, total, turn), total[2 * slabs.GRAIN :].copy()
+    lanes.first()
+    slabs.replay_slab(last, total.shape, 2 * slabs.GRAIN, lanes.log, lanes.log)
+    recorder.replay(total, lanes.log, lanes.log)
+    assert lanes.second() == b"".join(codec.encode([total]))
+    assert last.tobytes() == total[2 * slabs.GRAIN :].tobytes()
 
 
 def underflow(total):

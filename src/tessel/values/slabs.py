@@ -5,7 +5,8 @@ has made sure that each log touches only those rows, or else updates each item b
 
 Even so, NumPy may give an item other bits in the tail of a loop than in its vectorised body. So
 slabs end where no loop has a tail, and an update is cut only if it has passed a test in this
-process. Any other is made on an array of the full shape, of which only the slab is real.
+process. Any other is made on an array of the full shape, of which only the slab is real. So is any
+on a slab shorter than `GRAIN`, since NumPy has other loops again for a few items.
 """
 
 import functools
@@ -108,7 +109,7 @@ class _Slab:
         """Return whether the update gives the accumulator back."""
         if type(operand) is tuple and isinstance(log, Sheaf) and type(block := operand[2]) is int:
             dtype, shape = codec.array_head(log.heads[block])
-            if shape == self._shape and may_cut(update, self._part.dtype, dtype):
+            if shape == self._shape and self._may_cut(update, dtype):
                 start = log.sizes[block] - (math.prod(shape) - self._place.start) * dtype.itemsize
                 data = log.read(block, start, start + len(self._part) * dtype.itemsize)
                 update(self._part, np.require(np.frombuffer(data, dtype), requirements="A"))
@@ -116,7 +117,7 @@ class _Slab:
         if type(operand) is tuple:
             operand = codec.decode(recorder.data_of(operand, log))[0]
         is_number = type(operand) in NUMBERS or isinstance(operand, np.number)
-        if is_number and may_cut(update, self._part.dtype, operand.__class__):
+        if is_number and self._may_cut(update, operand.__class__):
             update(self._part, operand)
             return True
         before = self._part.copy()
@@ -128,6 +129,9 @@ class _Slab:
             if not np.array_equal(before, self._part, equal_nan=True):
                 raise _unforeseen()
         return gives_back
+
+    def _may_cut(self, update: Update, other: np.dtype | type) -> bool:
+        return len(self._part) >= GRAIN and may_cut(update, self._part.dtype, other)
 
     def _pretend(self, update: Update, operand: Any, part: np.ndarray, rest: float) -> bool:
         whole = np.full(self._shape, rest if part.dtype.kind in "fc" else rest != 0, part.dtype)

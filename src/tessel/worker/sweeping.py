@@ -12,6 +12,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import pairwise
 
 import numpy as np
 
@@ -115,8 +116,9 @@ class Sweep:
             raise NotPlain
         size = min(_SLAB_BYTES, whole.nbytes // _LEAST_SLABS) if self._body.lane else _SLAB_BYTES
         width = GRAIN * max(1, size // whole.itemsize // GRAIN)
-        for start in range(0, whole.size, width):
-            yield whole.reshape(-1)[start : start + width].copy(), start, whole.shape
+        starts = range(0, max(1, whole.size - GRAIN + 1), width)  # The last takes in a short rest.
+        for start, stop in pairwise([*starts, whole.size]):
+            yield whole.reshape(-1)[start:stop].copy(), start, whole.shape
 
     def _pass_on(self, version: int, slab: Slab) -> None:
         if lanes := self._lane.readers.get(version):
