@@ -54,12 +54,12 @@ class Story:
     def __init__(self, world):
         self.world, self.starts, self.ended_at = world, Counter(), {}
 
-    def begin(self, count, years, size=20, then=()):
+    def begin(self, count, years, size=20, then=(), seconds=lambda: 5.0):
         """Step `year` of member `member`, counting from 0, is task `1 + member * years + year`."""
         steps, last = [], []
         for task in range(1, 1 + count * years):
             read = (2 * task - 2,) if (task - 1) % years else ()
-            steps += [("call", Call(0, b"%d" % task, read, (size,), 5.0))]
+            steps += [("call", Call(0, b"%d" % task, read, (size,), seconds()))]
             steps += [("drop", version) for version in read]
             last += [] if task % years else [2 * task]
         self.world.program = Program([*steps, *then, ("sync", last)], 10**9, varies=True)
@@ -68,6 +68,14 @@ class Story:
     def at(self, seconds):
         self.world.clock.after(seconds - self.world.clock.now, lambda: None)
         self.world.clock.run_until(lambda: False, seconds)
+
+    def longest_wait(self, seconds):
+        """Play so long. Return the most time that a finished step was not durable."""
+        state, waits = self.world.run.master.graph.tasks.state, []
+        for now in range(seconds):
+            self.at(now)
+            waits += [now - at for task, at in self.ended_at.items() if state[task] != DONE]
+        return max(waits)
 
     def finish(self):
         world = self.world
@@ -94,11 +102,13 @@ def test_a_finished_step_is_soon_durable(story, size, limit, monkeypatch):
     monkeypatch.setattr(node_tours, "_CHEAP_BYTES_IF_UNSURE", 10_000)  # So that turns are joined.
     monkeypatch.setattr(trust, "_CALLS", 16)
     story.begin(18, 30, size)
-    state, waits = story.world.run.master.graph.tasks.state, []
-    for now in range(450):
-        story.at(now)
-        waits += [now - at for task, at in story.ended_at.items() if state[task] != DONE]
-    assert limit / 2 < max(waits) < limit
+    assert limit / 2 < story.longest_wait(450) < limit
+
+
+def test_so_are_the_first_steps_of_a_member_that_ends_while_it_is_deferred(story, monkeypatch):
+    monkeypatch.setattr(trust, "_CALLS", 16)
+    story.begin(200, 7, 300_000, seconds=partial(random.Random(0).uniform, 3, 7))
+    assert 23 < story.longest_wait(270) < 46
 
 
 @pytest.mark.parametrize("size", [20, 5000, 30_000])
