@@ -17,4 +17,7 @@ script goes on alone. It also returns the call's own kind whatever the policy sa
 The test raises an exception at the nth function that the policy enters, by a profile hook. It found two ways round the first version: the condition that a
 pause waited for was a `lambda` of the policy's, and the guard asked the policy whether it was in a scout. Both ran outside the `try`.
 
+It later hung once, by chance, since what is nth depends on timing. The fault had hit the function that released one of the locks that a fork holds, so the
+link's thread could take no more news. One `finally` now releases them, and enters no function of the policy's. A second test aims at the fork by name.
+
 The guard loads the policy at the first wait of 20 ms, which saves other scripts 5 ms.

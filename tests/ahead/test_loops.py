@@ -412,6 +412,30 @@ def test_a_fault_in_the_scouts_policy_costs_only_speed(run, count):
     assert stderr.count("with no scout: Tessel has a bug: ZeroDivisionError") == 1
 
 
+#: It fails in the first fork: at the function that it enters after one, in both processes.
+FAULTY_FORK = """
+    last = None
+    def fail(frame, event, _):
+        global last
+        code = frame.f_code
+        if event == "call" and "script/ahead" in code.co_filename and not code.co_flags & 0x20:
+            if last == "FUNCTION":
+                raise ZeroDivisionError
+            last = code.co_qualname
+    sys.setprofile(fail)
+    member = 0
+    while sys.getprofile() and not IS_LINE_BY_LINE:  # Python drops a hook that has raised.
+        float(model(member := member + 1, counts=False))
+    print(model(0, counts=False))
+    """
+
+
+@pytest.mark.parametrize("function", ["Runtime.prepare_fork", "Jail._split", "Child.__init__"])
+def test_a_fault_in_a_fork_leaves_no_lock_held(run, function):
+    stderr = run(FAULTY_FORK.replace("FUNCTION", function)).stderr
+    assert stderr.count("with no scout: Tessel has a bug: ZeroDivisionError") == 1
+
+
 def test_what_a_handler_raises_in_a_wait_reaches_the_script(run):
     text = """
         import signal
