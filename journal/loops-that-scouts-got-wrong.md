@@ -74,6 +74,18 @@ Running all at once was a poor choice: it cost the loops that are bound by the s
 - `climate_ppe` had printed its last line, but not ended, at 90 s.
 - `overturning_threshold` on 256 slots took 45 s, and the old commit 38 s. The new one shared the machine with three other runs. But more finishers, each forked earlier, may be a real cost there.
 
+A second try ran four or five loops at a time, on 6 or 7 cores each, three times for 8bc3271d and for 00413617 in turn. It failed as a comparison. A round's limit of 138 s was too tight, and
+a buffer held the output, so five of the six rounds left no figures. Those were all three of the new commit's, and two of the old one's. The one that ended, of 8bc3271d, took 131 s, and all its answers were right:
+
+| `flood` | `lake` | `snow` | `runoff` | `tracer` | `soil` | `larval` | `overturning` | `aquifer` | `warming` | `surge` | `glacier` | `estuary` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 84% | 80% | 80% | 78% | 78% | 77% | 76% | 74% | 72% | 70% | 68% | 64% | 64% |
+
+In that round `overturning_threshold` on 256 slots reached 42%, on 14 cores beside three other runs. So the old commit also falls below 55% in company. Whether the new one is slower is still open, and so is `soil_namelist`.
+
+`climate_ppe` did not hang in one run of 00413617 to its end, on four cores of a busy machine. It printed its last line at 89.9 s, had saved its plot by 90.4 s, and exited with 0 at 93.4 s.
+Of those last 3 s, it mostly waited for 1.5, while a child process was alive, and then computed for over 1. So a limit of 90 s can fall between its last line and its exit.
+
 ## Scripts that never wait
 
 Times had varied by more than the 2% in question. These are millions of instructions in the script's process, start-up included, counted by Cachegrind with `TESSEL_AHEAD` at 0 and 1, once each.
