@@ -183,6 +183,7 @@ async def measure(folder, options):
         "slots_full_s": max(0, fleet.full_at - began),
         "last_step_s": fleet.last_step_at - began,
         "wall_s": seconds,
+        "end_s": began + seconds - fleet.last_step_at,
         "ideal_s": ideal,
         "share_of_achievable_pct": 100 * ideal / seconds,
         "master_us_a_call": 1e6 * master_seconds / (options.members * (2 * options.years + 2)),

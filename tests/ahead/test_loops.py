@@ -10,7 +10,7 @@ import pytest
 from tessel.intercept.preload import loaded
 from tests.support.clusters import running_cluster
 from tests.support.commands import wait_until
-from tests.support.scripts import assert_same, run_with_oracle, write_files
+from tests.support.scripts import EMBEDDED, assert_same, run_with_oracle, write_files
 
 pytestmark = pytest.mark.skipif(
     loaded().tessel_jail_landlock_version() < 3, reason="the kernel has no Landlock"
@@ -147,6 +147,12 @@ LOOPS = {
                 x = model(member, x, counts=year == 2)
                 print(member, year, x)
         """,
+    "steps each member by its last result, from the first step": """
+        for member in range(WAITS, MEMBERS):
+            x = 0.0
+            for step in range(8):
+                x = float(model(member, x + step))
+        """,
     "is nested": """
         for scenario in range(MEMBERS // 2):
             for member in range(2 * scenario, 2 * scenario + 2):
@@ -184,6 +190,19 @@ LOOPS = {
         for member in range(MEMBERS):
             advance(member, np.zeros(1 + member), "out.txt")
             print(np.loadtxt("out.txt"))
+        """,
+    "overwrites one file that it reads only now and then": """
+        for member in range(MEMBERS):
+            advance(member, state := np.zeros(1 + member), "out.txt")
+            print(state, member % 3 or np.loadtxt("out.txt"))
+        """,
+    "makes and removes one folder": """
+        import shutil
+        for member in range(MEMBERS):
+            os.mkdir("run")
+            advance(member, np.zeros(2), "run/out.txt")
+            print(np.loadtxt("run/out.txt"))
+            shutil.rmtree("run")
         """,
     "is a comprehension": """
         print([float(model(member)) for member in range(MEMBERS)])
@@ -248,6 +267,50 @@ def test_relays_finish_turns_if_no_finisher_fits(run, loop):
             forking.Forker.fork_finisher = None
         """
     assert run(text + LOOPS[loop]).report["ahead: adopted"] > 0
+
+
+@pytest.mark.parametrize("deed", ["getattr(os, 'ch' + 'mod')(out, 0o600)", "os.truncate(out, 0)"])
+def test_an_attempt_over_a_pending_file_stands_only_if_that_was_as_it_assumed(run, deed):
+    """A task that names `chmod` would read the older file, and so have no attempts."""
+    text = """
+        @task
+        def write(member, out: WriteFile):
+            meet(member, True)
+            with open(os.open(out, os.O_WRONLY | os.O_CREAT, 0o666), "w") as file:
+                size = os.fstat(file.fileno()).st_size if member == 9 else 0
+                file.write("longer")
+                file.truncate()
+            if member == 8:
+                DEED
+            return size > 0
+        for member in range(MEMBERS):
+            print(write(member, "out"))
+        print(oct(os.stat("out").st_mode))
+        """
+    assert run(text.replace("DEED", deed)).report["ahead: adopted"] > 0
+
+
+def test_a_call_that_settles_just_before_a_look_leaves_its_line_waiting(run):
+    text = """
+        @task
+        def write(member):
+            time.sleep(0.05)
+            with open("out", "w") as file:
+                print(member, file=file)
+        if not IS_LINE_BY_LINE:
+            from tessel.paths.undeclared.looks import Looks
+            def should_wait(self, *args, usual=Looks._should_wait):
+                is_wise = usual(self, *args)
+                if member == 2:
+                    self._link.wait()
+                return is_wise
+            Looks._should_wait = should_wait
+        for member in range(5):
+            write(member)
+            with open("out") as file:
+                print(file.read())
+        """
+    assert run(text, TESSEL_AHEAD="0").stderr == ""
 
 
 def test_a_script_that_never_waits_in_a_loop_has_no_scout(run):
@@ -368,24 +431,47 @@ def test_a_child_that_goes_on_with_the_loop_leaves_the_scouts_alone(run):
     assert "None" in run(text).stdout
 
 
-def test_a_script_with_a_thread_is_told_once_why_it_has_no_scout(run):
-    text = """
-        import threading
-        threading.Thread(target=lambda: time.sleep(999), daemon=True).start()
-        for member in range(4):
-            print(model(member))
-        """
-    assert run(text).stderr.count("with no scout: the script has other threads") == 1
+THREAD = "import threading; threading.Thread(target=lambda: time.sleep(999), daemon=True).start()"
+#: Seccomp makes one system call fail, as a kernel or a container that lacks it would.
+LACKING = """
+import struct
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, {0}), (6, 0, 0, 0x50000 | 38), (6, 0, 0, 0x7FFF0000)]
+text = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+assert not ctypes.CDLL(None).prctl(38, 1, 0, 0, 0)
+assert not ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", len(rules), ctypes.addressof(text)))
+del text
+"""
+HINDRANCES = {
+    "the script has other threads": THREAD,
+    "the script handles SIGCHLD": "import signal; signal.signal(signal.SIGCHLD, lambda *_: None)",
+    "that needs Linux 6.2 or later": LACKING.format(444),  # `landlock_create_ruleset`.
+    "it could not be jailed": LACKING.format(446),  # `landlock_restrict_self`.
+}
 
 
-def test_a_script_that_cannot_be_jailed_is_told_once(run):
+@pytest.mark.parametrize("reason", HINDRANCES)
+def test_a_script_with_no_scout_is_told_why_once_its_waits_are_costly(tmp_path, reason):
+    loop = """
+member = 0
+while not os.path.exists("../enough"):
+    assert model(member, counts=False) == np.tanh(member / 10)
+    member += 1
+"""
+    write_files(tmp_path, {"work/script.py": f"{PRELUDE}\n{HINDRANCES[reason]}{loop}"})
+    how = {"args": ["token"], "env": {"TESSEL_SLOTS": "8"}}
+    with EMBEDDED.start(tmp_path / "work", **how) as running:
+        running.wait_for(lambda: "no scout" in running.stderr, "the notice")
+        (tmp_path / "enough").touch()
+        outcome = running.finish()
+    assert (outcome.status, outcome.stderr.count(f"no scout: {reason}")) == (0, 1), str(outcome)
+
+
+def test_a_loop_that_only_collects_results_is_not_told(run):
     text = """
-        import signal
-        signal.signal(signal.SIGCHLD, lambda *_: None)
-        for member in range(4):
-            print(model(member))
-        """
-    assert run(text).stderr.count("with no scout: the script handles SIGCHLD") == 1
+for result in [model(member, counts=False) for member in range(MEMBERS)]:
+    print(result)
+"""
+    assert "no scout" not in run(THREAD + text).stderr
 
 
 @pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGINT])

@@ -1,5 +1,6 @@
 """An output that a program of the task's is still writing is not taken."""
 
+import dataclasses
 import re
 
 import pytest
@@ -8,6 +9,7 @@ from tessel.worker import late_writes
 from tessel.worker.files import read_once
 from tests.promises.snippets import run
 from tests.support.clusters import running_cluster
+from tests.support.commands import wait_until
 from tests.support.scripts import EMBEDDED, write_files
 
 
@@ -42,6 +44,26 @@ def test_a_writer_whose_input_was_never_closed_is_named(cluster, tmp_path):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.status == 1 and "sort, which it started, was still writing" in outcome.stderr
+
+
+@pytest.mark.parametrize(
+    ("command", "is_unfit"),
+    [("sort > rows", True), ("sort | sed p | uniq > rows", True), ("cat > rows", False)],
+)
+def test_a_filter_that_ends_with_python_writes_its_file(cluster, tmp_path, command, is_unfit):
+    body = f"""
+        import subprocess
+
+        @task
+        def model():
+            subprocess.Popen({command!r}, shell=True, stdin=-1, bufsize=0).stdin.write(b"row\\n")
+
+        model()
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 0, str(outcome)
+    assert ("was waiting for more input" in outcome.stderr) == is_unfit, str(outcome)
+    wait_until(lambda: (tmp_path / "rows").read_text() == "row\n", "the row")
 
 
 def test_a_thread_that_was_not_joined_is_awaited(cluster, tmp_path):
@@ -812,6 +834,34 @@ def test_a_trials_helper_adds_no_row(cluster, tmp_path):
     outcome = run(cluster.runner, tmp_path, body)
     rows = outcome.files["log"][1].split()
     assert outcome.status == 0 and len(rows) == len(set(rows)), str(outcome)
+
+
+@pytest.mark.parametrize(("mode", "end"), [("a", "task(lambda: None)()"), ("w", "")])
+def test_what_a_helper_prints_and_logs_between_calls_arrives(tmp_path, mode, end):
+    body = f"""
+        import logging, threading
+
+        def later(gate):
+            open(gate).close()
+            print("uploaded"), logging.warning("sent")
+            open(gate + "2", "w").close()
+
+        @task
+        def member(gate):
+            logging.warning("ran")
+            threading.Thread(target=later, args=[gate], daemon=True).start()
+
+        logging.basicConfig(filename="log", filemode={mode!r}, format="%(message)s")
+        os.mkdir(gates := tessel.untracked(os.path.abspath("../gates")))
+        os.mkfifo(gate := gates + "/go"), os.mkfifo(gate + "2")
+        tessel.sync(member(gate))
+        print("waiting")
+        open(gate, "w").close(), open(gate + "2").close()
+        {end}
+    """
+    outcome = run(dataclasses.replace(EMBEDDED, env={"TESSEL_SLOTS": "1"}), tmp_path / "work", body)
+    found = outcome.status, outcome.stdout, outcome.files["log"][1]
+    assert found == (0, "waiting\nuploaded\n", b"ran\nsent\n"), str(outcome)
 
 
 def test_a_row_added_just_before_the_end_arrives(cluster, tmp_path):

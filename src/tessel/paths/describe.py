@@ -46,7 +46,7 @@ from tessel.paths.times import DiskTimes
 from tessel.paths.undeclared.looks import How, Looks
 from tessel.paths.updates import Base
 from tessel.paths.vigils import Vigils
-from tessel.protocol.work import FOLDERS, OLD_SIZES, REPLACING, TIMES
+from tessel.protocol.work import FOLDERS, HUGE_OR_PENDING, HUGE_SIZE, OLD_SIZES, REPLACING, TIMES
 from tessel.trees.descriptions import paths_in
 from tessel.trees.sights import status_of
 from tessel.trees.tree import (
@@ -82,8 +82,6 @@ _PERMISSIONS = 0o7777 << PERMISSIONS_SHIFT
 _MAX_LINKED_BYTES = 256 * 2**20
 _MAX_PLACED = 500_000
 _UPDATE = READ | WRITE
-
-_HUGE = b" %d" % 10**15
 
 
 class UnusualPaths(BaseException):
@@ -159,6 +157,7 @@ class Describer:
         resolve: Callable[[object], object],
     ) -> None:
         self.forgotten: set[str] = set()  #: In a scout: the outputs of the last turn that it left.
+        self.before_path: Callable[[str, int], None] | None = None  #: Told each, and its mode.
         self._table, self._names, self._snapshots, self._scratch = table, names, snapshots, scratch
         self._disk, self._publisher, self._history = disk, publisher, history
         self._looks, self._resolve, self._discard = looks, resolve, snapshots.discard
@@ -216,7 +215,7 @@ class Describer:
             digits = [_digit(mode, self._state(name, mode)) for name, mode in self._writes]
             description += (replacing := REPLACING % b"".join(digits))
             if occupied := [at for at, digit in enumerate(digits) if int(digit, 16) & 2]:
-                sizes = b"".join(self._old_size(self._writes[at][0].real) for at in occupied)
+                sizes = b"".join(self._old_size(*self._writes[at]) for at in occupied)
                 description += OLD_SIZES % (len(description), sizes)
         if count or self._inner:
             folders = [(at, self._new_folders(*write)) for at, write in enumerate(self._writes)]
@@ -276,10 +275,10 @@ class Describer:
         number = self._scratch.number(folder + "/")
         return number is None or folder != f"{self._scratch.root}{number}"
 
-    def _old_size(self, path: str) -> bytes:
-        status = None if path in self._entries else status_of(path)
+    def _old_size(self, name: Name, mode: int) -> bytes:
+        status = None if (path := name.real) in self._entries else status_of(path)
         if self._disk.is_private and path not in self._entries and (not status or status.st_size):
-            return _HUGE  # A call may adopt an attempt that was told of a larger file than its own.
+            return b" %d" % (HUGE_OR_PENDING if mode & REPLACES else HUGE_SIZE)  # See `covers`.
         return b" %d" % status.st_size if status else b" "
 
     def _state(self, name: Name, mode: int) -> int:
@@ -420,6 +419,8 @@ class Describer:
         """An operation that changes a path does not read what the links in it lead to."""
         name, count = self.name(operand.spelling), len(self._linked)
         self._directory = name.directory or self._directory
+        if self.before_path:
+            self.before_path(name.real, operand.mode)
         described = self._general_path(operand.mode, STR, operand.spelling, name)
         if operand.mode & WRITE:
             del self._linked[count:]
@@ -435,6 +436,8 @@ class Describer:
             name = self.name(spelling)
         self._directory = name.directory or self._directory
         path = name.real
+        if self.before_path:
+            self.before_path(path, mode)
         entry = self._entries.get(path)
         if (
             entry is None

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, NoReturn
 
 import xxhash
 
-from tessel.protocol.ahead import NO_KIND, Give
+from tessel.protocol.ahead import DOUBTFUL, FIRST, NO_KIND, Give
 from tessel.protocol.endings import without_times
 from tessel.script.ahead import frames, words
 from tessel.script.ahead.ending import end_scout, limit_computing, trace
@@ -45,9 +45,13 @@ class _Scout(Role):
             return NO_KIND
         if (blobs := self._forker.gifts()) is not None:
             self._link.say(Give(blobs))
-        is_doubtful = self._known.record.is_doubtful(line_of(place))
-        self._link.place_next(place, is_doubtful=is_doubtful, numbers=frames.numbers_of(frame))
+        flags = DOUBTFUL * self._known.record.is_doubtful(line_of(place))
+        self._link.place_next(place, flags | FIRST * self._is_first(), frames.numbers_of(frame))
         return call[0]
+
+    def _is_first(self) -> bool:
+        """Whether its next call begins a member."""
+        return False
 
     def _is_startable(self, call: Call) -> bool:
         return self._known.lacking.isdisjoint(call[3])
@@ -111,6 +115,7 @@ class Spine(_Scout):
         self._lane = Lane(known.slots)
         self._has_turned = {number for number, it in known.stack.habits.items() if it.has_turned}
         self._habit = (self._free_turns() or [scope])[-1].loop.habit
+        self._inherited = known.stack.turns[:]
         self._skipped: list[Turn] = []  # The stack at the last skip.
         self._calls: list[Call] = []  # Since then,
         self._calls_before: list[Call] = []  # and before.
@@ -185,6 +190,9 @@ class Spine(_Scout):
         if self._is_scopes(loop, frame):
             self.end(error)
         return False
+
+    def _is_first(self) -> bool:
+        return not self._calls and self._scope is self._stack.root
 
     def _is_startable(self, call: Call) -> bool:
         if self._leaving or self._dry_turn():
@@ -350,7 +358,9 @@ class Spine(_Scout):
         self._link.leave_calls()
         runtime = self._forker.runtime
         paths = runtime.files.forget_paths(turn.began[0])
-        self._forker.roll_back_files(turn.began[1])
+        # The disk has the start of the turn that it was forked in, which the rest may clear up.
+        if turn not in self._inherited:
+            self._forker.roll_back_files(turn.began[1])
         for path in paths:
             self._tainted[path if runtime.exists(path) else f"missing {path}"] = self._skipped
         for each in self._stack.turns:

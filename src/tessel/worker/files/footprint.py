@@ -14,6 +14,7 @@ from tessel.values import errors
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.stamps import given_owner
 from tessel.worker.files.table import (
+    CHANGED_AND_LOST,
     CONTENT,
     COPIED,
     DATED,
@@ -95,7 +96,7 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
     """The call's declared paths must have been cleared away."""
     has_written = any(entry.flags & WRITTEN for entry in entries.values())
     found_there = [] if not has_written and view.mirror.is_empty() else tree.walk(view.root)
-    left = {path: status for path, status in found_there if not _is_bytecode(path)}
+    left = {path: status for path, status in found_there if not is_bytecode(path)}
     declared = [path for path, entry in entries.items() if entry.flags & DECLARED]
     above = frozenset().union(*map(with_parents, declared))
     removed = {path for path, entry in entries.items() if entry.flags & REMOVED}
@@ -109,7 +110,7 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
     drawn = set(view.table.paths_with(CONTENT) if temporary else ())
     reads = []
     for path, (flags, found) in entries.items():
-        if flags & DECLARED or not (flags % WRITTEN or path in removed) or _is_bytecode(path):
+        if flags & DECLARED or not (flags % WRITTEN or path in removed) or is_bytecode(path):
             continue
         how = How(flags % WRITTEN) | (How.CLAIMED if path in own and path not in left else 0)
         if not how and found and path not in left:  # It was overwritten, and then removed.
@@ -119,12 +120,6 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
             how = How(0) if path in drawn and not how & How.LISTED else How.CLAIMED
         if how and not is_inside(path, temporary):
             reads.append(Read(path, how, found, bool(flags & RETAINED)))
-    for path in (each for each in removed - own if entries[each].flags & How.APPENDED):
-        if (status := status_of(path)) and S_ISREG(status.st_mode) and status.st_nlink > 1:
-            errors.unsent(
-                f"the task added to {path}, which has a hard link, and removed that name. Remove it"
-                " in the script"
-            )
     gone = sorted(path for path in removed - own if not is_inside(path, removed))
     changes = [Change(path, Kind.REMOVED) for path in gone]
     modes = view.table.counts_of(MODE_SET)
@@ -155,6 +150,12 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
                     f"the task renamed {path}, which has a hard link, to a declared path. Rename"
                     " it in the script"
                 )
+    if has_written and (spoilt := set(view.table.paths_with(CHANGED_AND_LOST))):
+        for path in sorted(spoilt.difference(change.moved_from for change in changes)):
+            errors.unsent(
+                f"the task changed {path}, which has a hard link, and then removed or replaced that"
+                " name. Do that in the script"
+            )
     met = {
         path: _MET.get(kinds, Shape.UNSTEADY)
         for path, entry in entries.items()
@@ -173,7 +174,7 @@ def _in_own_folders(
     return {path for path in paths if is_inside(path, own)}
 
 
-def _is_bytecode(path: str) -> bool:
+def is_bytecode(path: str) -> bool:
     return "/__pycache__" in path
 
 
