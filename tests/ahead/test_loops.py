@@ -140,6 +140,20 @@ LOOPS = {
             first = result if member == WAITS else first
             os.environ["SEEN"] = "1"
         """,
+    "changes the process in a later turn": """
+        for member in range(MEMBERS):
+            first = float(model(member, counts=False))
+            print(model(member, first, counts=member == WAITS or "SEEN" in os.environ))
+            if member == WAITS + 1:
+                import colorsys
+                os.environ["SEEN"] = "1"
+        """,
+    "draws between two calls": """
+        rng = np.random.default_rng(0)
+        for member in range(MEMBERS):
+            first = float(model(member, counts=False))
+            print(model(member, first + rng.normal()))
+        """,
     "waits at every step": """
         for member in range(MEMBERS):
             x = 0.0
@@ -472,6 +486,34 @@ for result in [model(member, counts=False) for member in range(MEMBERS)]:
     print(result)
 """
     assert "no scout" not in run(THREAD + text).stderr
+
+
+@pytest.mark.parametrize(
+    ("count", "loops"),
+    [(200, "for each in results:"), (2400, "for row in zip(results):\n  for each in row:")],
+)
+def test_a_spine_does_not_fetch_all_results_beside_the_script(runner, tmp_path, count, loops):
+    text = f"""
+@task
+def endless():
+    time.sleep(999)
+
+@task
+def same(member):
+    return member
+
+results = [same(member) for member in range({count})]
+tessel.barrier()
+results = [endless(), same(-1), *results]
+{loops}
+    tessel.sync(each)
+"""
+    write_files(tmp_path, {"work/script.py": PRELUDE + text, "trace": ""})
+    trace = tmp_path / "trace"
+    env = AHEAD | {"TESSEL_AHEAD_TRACE": str(trace)}
+    with runner.start(tmp_path / "work", args=[""], env=env) as running:
+        running.wait_for(lambda: "ends, after" in trace.read_text(), "the spine's end")
+    assert "its turns make no calls" in trace.read_text()
 
 
 @pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGINT])

@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from tessel.script.ahead.forking import Forker
 
 _MOST_BARREN = 64  # Turns in a row that a spine leaves with no call made.
+_BARREN_FETCH = 1 / 32  # Of such a turn: a value that is ready, where a call may yet follow.
 _MOST_DRY = 256  # Calls and waits in one turn, on values that are not the true ones.
 _MOST_REMEMBERED = 1024  # Versions of skipped turns. Each finisher pays for what a spine gathers.
 _PACE_CALLS = 64
@@ -107,11 +108,13 @@ class Spine(_Scout):
     _is_new = True  # Its first wait is its parent's.
     _word = words.Word.LEFT
     _lookouts = 8  # That it has yet to fork, if the script is in its first turn.
+    _is_steady = True  # Whether its own turns leave the process as it was.
 
     def __init__(self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn) -> None:
         super().__init__(link, forker, known, scope)
         self._leaving: tuple[Turn, Catcher] | None = None
-        self._barren = self._dry = self._unpaced = self._found = 0
+        self._barren: float = 0
+        self._dry = self._unpaced = self._found = 0
         self._lane = Lane(known.slots)
         self._has_turned = {number for number, it in known.stack.habits.items() if it.has_turned}
         self._habit = (self._free_turns() or [scope])[-1].loop.habit
@@ -151,6 +154,8 @@ class Spine(_Scout):
                 with self._lane.idle():
                     link.hold_back()
             elif link.obtain(wait, is_patient=False):
+                # Or it would fetch all of a long list of results, one by one, beside the script.
+                self._count_barren(1 if self._stack.only_collects() else _BARREN_FETCH)
                 return None
             if finisher := self._hand_over():
                 return finisher
@@ -215,6 +220,7 @@ class Spine(_Scout):
             self._tell_of_first(call)
         if self._link.kinds.get(call[1], call[0]) != call[0]:
             self._lookouts = 0  # The process changes without them, so they would learn nothing.
+            self._is_steady = not self._found  # A lookout that has taken over begins with a change.
         self._calls.append(call)
         del self._calls[_PACE_CALLS:]
         self._awaits_own |= not self._known.is_helper(call[1])
@@ -267,8 +273,9 @@ class Spine(_Scout):
         if has_room:
             for turn in free:
                 turn.loop.is_scouted = True
-            if isinstance(finisher := self._forker.fork_finisher(scope), Role):
-                return finisher
+            may_look_out = is_scripts and self._is_steady
+            finisher = self._forker.fork_finisher(scope, may_look_out=may_look_out)
+            return finisher if isinstance(finisher, Role) else None
         return None
 
     def _to_look_out_from(self, scope: Turn | None, free: list[Turn]) -> Turn | None:
@@ -339,8 +346,8 @@ class Spine(_Scout):
             self._link.say(words.write(words.Word.DONE, self._habit.number, self._found))
         super().end(why)
 
-    def _count_barren(self) -> None:
-        self._barren = 0 if self._calls else self._barren + 1
+    def _count_barren(self, share: float = 1) -> None:
+        self._barren = 0 if self._calls else self._barren + share
         if self._barren > _MOST_BARREN:
             self.end("its turns make no calls")
 
