@@ -42,6 +42,19 @@ The cost is mostly for the unit, and on two nodes each task was one, since only 
 So the loop has room for 64 cores, and 0.35 ms is missed. Bytes are now the larger part of what is left. The first case's share did not move, since a worker's 3 ms and the job's start and end decide it.
 The cost is that such a task's result can wait 0.3 s for the rest of its batch.
 
+## Four cases with much data, on tmpfs
+
+Seconds on 4 nodes of 4 slots that share seven cores, with no TLS. The peers keep one copy. Their times are the better of Ray's and Dask's, recorded earlier on another type of processor, so close results decide nothing.
+
+| Case | Before | After | Peer |
+| --- | --- | --- | --- |
+| The mean of 288 fields of 13 MB | 7.10 / **7.23** / 8.99 | 6.96 / **7.03** / 7.08 | 7.4 |
+| 288 kept files of 13 MB | 6.05 / **6.06** / 6.10 | 6.06 / **6.12** / 6.48 | 5.8 |
+| 3.3 GB regrouped from members to times | 2.79 / **2.80** / 7.55 | 2.63 / **2.64** / 2.67 | 1.5 |
+| 1 GB to 64 readers | 2.85 / **3.05** / 3.14 | 2.72 / **2.77** / 3.13 | 4.3 |
+
+Nothing here was aimed at these. Two thirds of the regrouping's CPU time is the kernel's, much of it for new pages: each byte is written twice, and half of them again for a reader. To send second copies to their readers' nodes would save that half.
+
 ## Repair
 
 A node that copies a pack asked for six streams, as a partner does. Up to eight such nodes read from one source, which left the job's own mirroring a ninth of that link.
