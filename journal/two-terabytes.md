@@ -57,7 +57,7 @@ This is the same job with 380 s of sleep for each slot, on `0638b6e8`, with tour
 | About 90 s | Each step held its slot for 0.25 s more than its sleep, mostly for the state's round trip on a shared core. |
 | About 45 s | Histories were stored at the start, and states at the end. |
 
-[The mends of the last two](states-that-stay.md), and that of the first, came after this run.
+[The mends of the last two](states-that-stay.md), and that of the first, came after this run. With them it reached [81%](where-the-time-goes/4-terabytes-and-run-ahead-on.md#two-terabytes).
 
 ## Forty terabytes on 800 nodes
 
