@@ -12,6 +12,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Where the time goes: members on nodes, and bounded commits](where-the-time-goes/1-members-on-nodes.md)
 - [Where the time goes: thirty jobs, and large fields](where-the-time-goes/2-thirty-jobs-and-large-fields.md)
 - [Where the time goes: the ramp, the tail, and loops that wait](where-the-time-goes/3-ramp-tail-and-loops-at-scale.md)
+- [Where the time goes: terabytes, and the main job with run-ahead on](where-the-time-goes/4-terabytes-and-run-ahead-on.md)
 - [Checkpoints](checkpoints.md)
 - [Calls inside a task](nested-calls.md)
 - [A plan for each calling line](a-plan-for-each-line.md)
