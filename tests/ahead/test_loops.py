@@ -309,6 +309,31 @@ def test_an_attempt_over_a_pending_file_stands_only_if_that_was_as_it_assumed(ru
     assert run(text.replace("DEED", deed)).report["ahead: adopted"] > 0
 
 
+def test_a_file_that_a_scout_has_guessed_is_not_in_the_way_of_an_output(run):
+    """It takes an unfinished turn's folder to be like the file of the turn before."""
+    text = """
+        @task
+        def write(member, out: WriteFile):
+            try:
+                os.makedirs(os.path.dirname(out), exist_ok=True)
+                with open(out, "w") as file:
+                    print(member, file=file)
+            finally:
+                meet(member, True)
+        @task
+        def fill(member, out: tessel.WriteDir):
+            os.makedirs(out, exist_ok=True)
+            meet(member, True)
+        def step(member, call, path):
+            print(tessel.sync(call(member, path)))
+            tessel.sync(path)
+        for member in range(WAITS + 2):
+            path = "out/7/inner" if member > WAITS else f"out/{member}"
+            step(member, fill if member == WAITS else write, path)
+        """
+    assert run(text).report["ahead: attempts"] > 0
+
+
 def test_a_call_that_settles_just_before_a_look_leaves_its_line_waiting(run):
     text = """
         @task

@@ -5,6 +5,7 @@ The master names those from other units. Within a unit, they are handed from cal
 
 import os
 import time
+from collections.abc import Set
 from stat import S_IFREG, S_IWUSR
 
 from tessel.protocol.tags import to_carry
@@ -81,7 +82,7 @@ class Given:
 
     def lay(self, layers: list[int], declared: set[str]) -> None:
         above = frozenset().union(*map(with_parents, declared))
-        contents = self._merge([self._load(version) for version in layers])
+        contents = self._merge(layers, above - declared)
         given = (write.path for write in self._from_script(layers))
         self.old_files = {
             path: contents.get(path, (None, None)) for path in declared.intersection(given)
@@ -203,12 +204,19 @@ class Given:
             self._loaded[version] = Uses.load(self._inputs.read(version))[0]
         return self._loaded[version]
 
-    def _merge(self, layers: list[Uses]) -> dict[str, tuple[Tree, int | None]]:
-        """Return each path's content and any time that it must have, oldest first."""
+    def _merge(self, layers: list[int], ways: Set[str]) -> dict[str, tuple[Tree, int | None]]:
+        """Return each path's content and any time that it must have, oldest first.
+
+        `ways` are the folders above declared paths. Looks at those are not checked, so a scout's
+        guess that one is a file or a link is left out.
+        """
         contents: dict[str, tuple[Tree, int | None]] = {}
-        for uses in layers:
+        for version in layers:
+            uses, is_guess = self._load(version), self._body.ahead and version < 0
             for index, write in enumerate(uses.writes):
                 path, sight, content = write.path, write.sight, uses.content(index)
+                if is_guess and path in ways and sight not in (FOLDER, MISSING):
+                    continue
                 if write.deed is Deed.APPEND and write.start:
                     base, known = contents.pop(path, None), self.sights.pop(path, MISSING)
                     if base is None or not known.size == write.start < _MAX_JOINED_BYTES:
