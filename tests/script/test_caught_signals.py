@@ -1,5 +1,10 @@
 """A signal's exception, which the script catches, leaves its files watched and no lock held."""
 
+import itertools
+import sys
+import threading
+
+from tessel.system.conditions import Condition, Event, call_holding
 from tests.support.scripts import SCRIPT, write_files
 
 SOURCE = """
@@ -40,3 +45,55 @@ def test_signals_in_tessels_own_blocks(cluster, tmp_path):
     (tmp_path / "stop").unlink()
     outcome = cluster.runner.run(work)
     assert (outcome.status, (work / "rows").read_text()) == (0, "0 new\n"), str(outcome)
+
+
+def interrupt_everywhere(deed):
+    """Do it again and again, with an exception at each point where Python runs handlers."""
+
+    def interrupt(frame, event, subject):
+        if getattr(subject, "__name__", "") == "__enter__":
+            return  # Only Python 3.14 has this point, and `script.start.interrupts` removes it.
+        if event in ("call", "c_return") and next(points) == point:
+            raise KeyboardInterrupt
+
+    for point in itertools.count():
+        points = itertools.count()
+        try:
+            sys.setprofile(interrupt)
+            deed()
+            sys.setprofile(None)
+        except KeyboardInterrupt:
+            yield point
+        else:
+            return
+
+
+def test_the_locks_for_a_fork_are_released_wherever_the_signal_comes():
+    locks, held = [threading.RLock(), Condition(), threading.RLock()], []
+
+    def look():
+        held[:] = [lock._is_owned() for lock in locks]
+
+    for point in interrupt_everywhere(lambda: call_holding(locks, 1, look)):
+        assert not any(lock._is_owned() for lock in locks), point
+    assert held == [True] * 3
+
+
+def test_a_busy_lock_prevents_the_deed_and_frees_the_others():
+    first, busy = threading.Lock(), threading.Lock()
+    with busy:
+        assert call_holding([first, busy], 0, lambda: "done") is None
+        assert (first.locked(), busy.locked()) == (False, True)
+
+
+def test_a_lock_that_a_fork_has_reset_does_not_keep_the_others():
+    reset, last = threading.Lock(), threading.Lock()
+    call_holding([reset, last], 1, reset._at_fork_reinit)
+    assert not last.locked()
+
+
+def test_an_event_can_be_set_again_wherever_the_signal_comes():
+    event = Event()
+    for point in interrupt_everywhere(event.set):
+        assert not event._cond._lock.locked(), point
+    assert event.is_set()

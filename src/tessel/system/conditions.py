@@ -1,8 +1,12 @@
 """Locking for the thread in which the script's signal handlers raise."""
 
 import threading
-from operator import attrgetter
-from typing import Any
+from collections.abc import Callable, Sequence
+from itertools import takewhile
+from operator import attrgetter, methodcaller
+from typing import Any, TypeVar
+
+T = TypeVar("T")
 
 
 class Condition(threading.Condition):
@@ -10,6 +14,33 @@ class Condition(threading.Condition):
 
     __enter__ = property(attrgetter("_lock.__enter__"))
     __exit__ = property(attrgetter("_lock.__exit__"))
+
+
+class Event(threading.Event):
+    """An exception in `set` does not keep its lock."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._cond = Condition(threading.Lock())
+
+
+def call_holding(locks: Sequence[Any], seconds: float, deed: Callable[[], T]) -> T | None:
+    """Return None if a lock stays busy for so long.
+
+    Iterators take and release the locks, since no handler runs between their steps.
+    """
+    taken: list[Any] = []
+    releases = map(methodcaller("release"), taken)
+    try:
+        taken += takewhile(methodcaller("acquire", timeout=seconds), locks)
+        return deed() if len(taken) == len(locks) else None
+    finally:
+        while True:
+            try:
+                _ = [*releases]
+                break
+            except RuntimeError:  # In a forked child, `logging` has reset its handlers' locks.
+                pass
 
 
 def acquire_if_free(lock: Any) -> bool:
