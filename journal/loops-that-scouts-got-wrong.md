@@ -106,3 +106,44 @@ The fourth loop has no hook, and yet as many more instructions as the fifth. I t
 
 It was profiled by CPU time, and nothing was changed. For a number, run-ahead's own code is a fifth of the turn, and no function's own lines are over 4%. With files the turn makes about 200 system calls,
 for the undo log, snapshots, open files, dates and publishing. `glacier_legs` and `estuary_shell` are as flat. The aims of 0.2 and 1 ms would take a plan for a fetch and for a publishing, like those for calls.
+
+## The thirteen, old and new in turn
+
+Three runs of each commit, four or five loops at a time with 6 to 8 cores each, as least / median / most. All were right. The median script is at 76% in both.
+`overturning_threshold` gained 5 points, and `lake_particles` lost 4, for a cause that was not traced. `soil_namelist` did not stall.
+
+| Script | `8bc3271d` | `b61ace74` |
+| --- | --- | --- |
+| `flood_frequency` | 82 / 85 / 85% | 82 / 84 / 85% |
+| `snow_named` | 77 / 81 / 82% | 79 / 81 / 82% |
+| `runoff_calibration` | 78 / 79 / 82% | 79 / 81 / 82% |
+| `soil_namelist` | 78 / 79 / 79% | 78 / 80 / 80% |
+| `tracer_retry` | 78 / 79 / 80% | 78 / 80 / 80% |
+| `overturning_threshold` | 74 / 74 / 76% | 77 / 80 / 83% |
+| `larval_drift` | 75 / 76 / 78% | 76 / 76 / 78% |
+| `lake_particles` | 78 / 79 / 79% | 74 / 75 / 77% |
+| `aquifer_steady` | 72 / 73 / 73% | 70 / 72 / 75% |
+| `glacier_legs` | 66 / 70 / 71% | 72 / 72 / 75% |
+| `surge_program` | 66 / 71 / 72% | 71 / 72 / 74% |
+| `warming_scenarios` | 69 / 70 / 72% | 70 / 70 / 71% |
+| `estuary_shell` | 63 / 67 / 68% | 65 / 65 / 67% |
+
+These are the earlier figures. The first two columns are single runs of `ff5f328d`. In the *crowded* ones, all thirteen ran at once on 32 cores and one disk.
+
+| Script | `medium` | `--times 4` | Crowded, 8bc3271d | Crowded, 35f184a7 |
+| --- | --- | --- | --- | --- |
+| `flood_frequency` | 89% | 97% | 83%, 86% | 81%, 83% |
+| `runoff_calibration` | 84% | 94% | 79%, 81% | 81%, 81% |
+| `tracer_retry` | 82% | 95% | 78%, 81% | 80%, 80% |
+| `snow_named` | 81% | 94% | 78%, 83% | 81%, 83% |
+| `soil_namelist` | 80% | 93% | 30%, 80% | under 24%, 81% |
+| `lake_particles` | 80% | 93% | 74%, 79% | 74%, 76% |
+| `overturning_threshold` | 76% | 90% | 71%, 75% | 80%, 82% |
+| `larval_drift` | 76% | 92% | 65%, 74% | 63%, 67% |
+| `glacier_legs` | 74% | 81% | 51%, 59% | 54%, 56% |
+| `aquifer_steady` | 73% | 88% | 68%, 74% | 72%, 73% |
+| `surge_program` | 71% | 90% | 46%, 53% | 49%, 51% |
+| `estuary_shell` | 68% | 79% | 46%, 52% | 48%, 49% |
+| `warming_scenarios` | 68% | 83% | 57%, 67% | 63%, 65% |
+
+`soil_namelist` was far slower in the first crowded round of both commits, for a cause that is not known.
