@@ -5,6 +5,9 @@ messages, fetches and handshakes are charged the prices below. No task runs, so 
 
 A node that dies goes silent, is missed 6 s later, and is replaced by an empty one. A unit's *wait*
 is from when it and all that it read are on two nodes, until the master knows that it is done.
+
+`--step-seconds` gives the steps the lengths of the main job's. With `--rivals`, the job is the
+largest of a crowd, whose works go as 1/5, 1/6 and so on, and is granted their nodes as they end.
 """
 
 import argparse
@@ -24,6 +27,7 @@ import msgspec
 import numpy as np
 
 from bench.fleet import expected, studies
+from bench.tours import model
 from tessel.client.window import default_window
 from tessel.core import tours
 from tessel.core.hosts import Host
@@ -35,6 +39,7 @@ from tessel.node.tours import Tours
 from tessel.protocol import nodes, script
 from tessel.protocol.heads import Departures, JobRecord, Member
 from tessel.protocol.tours import Hurry, Relieve
+from tessel.protocol.twins import Fence, Fenced
 from tessel.protocol.work import SMALL_BYTES, Body, Define, Finished, Kind, Outcome, Part
 from tessel.store.disk import Disk
 from tessel.store.layout import Allocator
@@ -43,7 +48,7 @@ from tessel.store.transfer import Transfers
 
 CALL, MESSAGE, FETCH, HANDSHAKE, TASK, TRIP = 60e-6, 20e-6, 150e-6, 3e-3, 500e-6, 5e-3  # Seconds.
 APPEND, APPENDED_BYTE, PAUSE, SILENCE = 20e-3, 50e-9, 1e-3, 6.0
-_CONNECTED_SECONDS, _FIELD, _UNREAD_BATCHES = 45, 2200, 12
+_CONNECTED_SECONDS, _FIELD, _UNREAD_BATCHES, _SEATS = 45, 2200, 12, 4
 SPIN_UP, STEP, DIAGNOSE, ADD, RESTART, NOTE, RENAME, COMPUTE, SHOW, REPLAY = range(10)
 _NAMES = "spin_up step diagnose add_to_mean write_restart note_times".split()  # noqa: SIM905
 _NAMES += [f"tessel.{name}" for name in ("on_paths", "compute", "show", "replay")]
@@ -51,8 +56,8 @@ _decode = msgspec.msgpack.Decoder(Body).decode
 
 
 class Script:
-    def __init__(self, world, settings):
-        self._world, self._settings, self._lengths = world, settings, expected.lengths(settings)
+    def __init__(self, world, settings, lengths):
+        self._world, self._settings, self._lengths = world, settings, lengths
         self.ticket, self.taken, self.calls = 1, 0, 0
 
     def batches(self):
@@ -100,7 +105,12 @@ class Node:
         self._bundles = Bundles(self._send, self._store, world.later)
         self._tours = Tours(self._send, self._store, world.later, self._book, self._count_cores)
         self._slots, self._fetching, self._cancelled = slots, 0, set()
-        self.is_alive, self._partner, self._running = True, None, set()
+        self.is_alive, self._partner, self._running = True, None, {}  # Since when, by unit.
+        self.last_step_at = 0.0
+
+    @property
+    def busy(self):
+        return len(self._running)
 
     def on_message(self, message):
         match message:
@@ -124,9 +134,15 @@ class Node:
                 units = {*self._tours.cancel(unit), *self._bundles.cancel(unit)}
                 self._cancelled |= units
                 self._queue = deque(run for run in self._queue if run.unit not in units)
-                self.free += len(self._running & units)
-                self._running -= units
+                for each in self._running.keys() & units:
+                    del self._running[each]
+                    self.free += 1
                 self._fill()
+            case nodes.Claim(cores):
+                self.free, self._slots = self.free + int(cores) - self._slots, int(cores)
+                self._fill()
+            case Fence():
+                self._fence(message)
             case nodes.Ping():
                 self._send(nodes.Pong())
             case nodes.Probe(_, number):
@@ -145,6 +161,18 @@ class Node:
         if self._partner and not self._partner.is_alive:
             self._partner = None
             self._send(nodes.Stranded(self._pack))
+
+    def _fence(self, order):
+        late = [
+            unit
+            for whole, seconds in order.units.items()
+            for unit in self._tours.running(whole) or self._bundles.pieces(whole) or [whole]
+            if self._world.now >= self._running.get(unit, math.inf) + seconds
+        ]
+        for unit in (fenced := [] if self._world.has_effects else late[: order.most]):
+            self._tours.detach(unit)
+            self._bundles.detach(unit)
+        self._send(Fenced(fenced))
 
     def _fetch(self, wants):
         """Return how long it takes."""
@@ -174,10 +202,10 @@ class Node:
 
     def _fill(self):
         self._tours.fill()
-        while self.free and self._queue and self.is_alive:
+        while self.free > 0 and self._queue and self.is_alive:
             self.free -= 1
             run = self._queue.popleft()
-            self._running.add(run.unit)
+            self._running[run.unit] = self._world.now
             body, parts, stored, seconds, small = _decode(run.body), [], [], [], 0
             unstored = set(body.unstored)
             for call in body.calls:
@@ -197,10 +225,11 @@ class Node:
             self._world.later(sum(seconds), partial(self._end, run.unit, finished))
 
     def _end(self, unit, finished):
-        if unit not in self._running:
+        if self._running.pop(unit, None) is None or not self.is_alive:
             return
-        self._running.remove(unit)
         self.free += 1
+        if max(finished.outcome.seconds) > 100 * TASK:
+            self.last_step_at = self._world.now
         if not (self._tours.hold(unit, finished) or self._bundles.hold(unit, finished)):
             self._store(unit, finished, None)
         self._fill()
@@ -216,8 +245,9 @@ class Node:
 
 
 class World:
-    def __init__(self, options, settings, folder):
+    def __init__(self, options, settings, lengths, folder):
         self.now = self._spent = 0.0
+        self.has_effects, self._rivals = options.effects, options.rivals
         self.counts, self.holders, self._options = Counter(), {}, options
         self._events, self._numbers, self._urgent = [], itertools.count(), []
         self.stored_at, self.repaired_at, self._read_stored_at, self._waits = {}, {}, {}, []
@@ -233,7 +263,7 @@ class World:
         for number, name in enumerate(_NAMES):
             master.on_script(script.Site("members.py", number))
             master.on_script(Define(number, Kind(name, number, b"")))
-        self._script = Script(self, settings)
+        self._script = Script(self, settings, lengths)
         self._batches, self.submitted_at = self._script.batches(), 0.0
 
     def later(self, seconds, action):
@@ -243,16 +273,26 @@ class World:
         if self._nodes[host].is_alive:
             self._in_turn(self._master.on_node, host, message)
 
-    def play(self):
+    def play(self, rivals_ends):
         for action in self._submit, self._tick, self._show:
             action()
-        self.later(self._options.death_every, self._kill)
+        for seconds in self._options.death_at:
+            self.later(seconds, self._kill)
+        self.later(self._options.death_every, self._keep_killing)
+        for seconds in rivals_ends:
+            self.later(seconds, partial(self._in_turn, self._end_rival))
         while not self.submitted_at or self._progress.settled < self._script.ticket:
             self.now, _, action = heapq.heappop(self._events)
             action()
         typical, rare, longest = np.percentile(self._waits, [50, 99, 100])
+        ends = [node.last_step_at for node in self._nodes.values() if node.is_alive]
+        half, most, last = np.percentile([*filter(None, ends)], [50, 90, 100])
         return {
             "wall_s": self.now,
+            "half_ended_s": half,
+            "nine_tenths_ended_s": most,
+            "last_step_s": last,
+            "twins": self._master.twins.started,
             "master_cpu_s": self._spent,
             "submit_s": self.submitted_at,
             "longest_turn_s": self._longest_turn,
@@ -270,16 +310,29 @@ class World:
         master.roster.on_members(members, master.now)
         for node in new:
             master.on_attached(node.host, nodes.Attached([], 1, nodes.Position()))
-        master.roster.on_grant({member.name: slots for member in members}, master.now)
+        self._grant()
         for node in new:
-            master.on_node(node.host, nodes.Usage(slots, 0, 0, 2**40))
+            master.on_node(node.host, nodes.Usage(node.host.share, 0, 0, 2**40))
+
+    def _grant(self):
+        names = [host.member.name for host in self._nodes if host.alive]
+        seats = Counter((names * _SEATS)[: round(_SEATS * len(names) / (self._rivals + 1))])
+        claims = {name: count * self._options.slots // _SEATS for name, count in seats.items()}
+        self._master.roster.on_grant(claims, self._master.now)
+
+    def _end_rival(self):
+        self._rivals -= 1
+        self._grant()
+
+    def _keep_killing(self):
+        self._kill()
+        self.later(self._options.death_every, self._keep_killing)
 
     def _kill(self):
         node = self._luck.choice([node for node in self._nodes.values() if node.is_alive])
         node.is_alive, node.free = False, 0
         self.counts["deaths"] += 1
         self.later(SILENCE, partial(self._miss, node))
-        self.later(self._options.death_every, self._kill)
 
     def _miss(self, dead):
         self._departed.append(dead.host.member.name)
@@ -378,7 +431,7 @@ class World:
 
     def _show(self):
         slots = self._options.nodes * self._options.slots
-        busy = sum(self._options.slots - n.free for n in self._nodes.values() if n.is_alive) / slots
+        busy = sum(node.busy for node in self._nodes.values() if node.is_alive) / slots
         status = Path("/proc/self/status").read_text()
         memory = int(status.partition("RssAnon:")[2].split()[0]) // 977
         print(
@@ -402,19 +455,31 @@ def main():
     parser.add_argument("--speed", type=float, default=1, help="the master's core, over this one")
     parser.add_argument("--death-every", type=float, default=math.inf, metavar="S")
     parser.add_argument("--stepwise", action="store_true", help="no tours, so the master is full")
+    parser.add_argument("--death-at", type=float, nargs="*", default=[], metavar="S")
+    parser.add_argument("--step-seconds", type=float, help="their mean, in place of --seconds")
+    parser.add_argument("--rivals", type=int, default=0)
+    parser.add_argument("--effects", action="store_true", help="outside ones, so no twins")
     options = parser.parse_args()
+    if options.rivals and not options.step_seconds:
+        parser.error("--rivals needs --step-seconds")
     if options.stepwise:
         tours.LEAST_CORES = math.inf
     slots, every = options.nodes * options.slots, options.sum_every or options.years
     size = options.members, options.years, slots, options.seconds, _FIELD
     settings = studies.settings_for(*size, sum_every=every)
+    lengths = expected.lengths(settings)
+    if options.step_seconds:
+        lengths = model.lengths(options.members, options.years, options.step_seconds)
+    # In seconds of the whole cluster, from the least. All have equal shares until they end.
+    works = lengths.sum() / slots * 5 / np.arange(5 + options.rivals, 4, -1)
+    ends = np.cumsum(np.diff(works, prepend=0) * np.arange(len(works), 0, -1)).tolist()
     with tempfile.TemporaryDirectory() as folder:
-        world = World(options, settings, Path(folder))
+        world = World(options, settings, lengths, Path(folder))
         gc.disable()  # Or the master would be charged for looking at the nodes' objects.
-        figures = world.play()
-    figures["ideal_s"] = expected.ideal_seconds(expected.lengths(settings), slots)
+        figures = world.play(ends[:-1])
+    figures["ideal_s"] = ends[-1] if options.step_seconds else expected.ideal_seconds(lengths, slots)
     figures["share_of_achievable_pct"] = 100 * figures["ideal_s"] / world.now
-    print(json.dumps({name: round(value, 2) for name, value in figures.items()} | world.counts))
+    print(json.dumps({name: round(float(n), 2) for name, n in (figures | world.counts).items()}))
 
 
 main()
