@@ -94,6 +94,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 ## Clusters and failures
 
 - [Twins for overdue tasks](twins.md)
+- [The drain: a death in it, and the largest of thirty jobs](the-drain.md)
 - [A lost node's long tasks start at once](lost-long-tasks.md)
 - [Remaking a lost value without waiting](remakes.md)
 - [`run --slurm` with hundreds of nodes](hundreds-of-allocations.md)

@@ -28,6 +28,7 @@ import numpy as np
 
 from bench.fleet import expected, studies
 from bench.tours import model
+from bench.tours.nodes import fence
 from tessel.client.window import default_window
 from tessel.core import tours
 from tessel.core.hosts import Host
@@ -163,16 +164,9 @@ class Node:
             self._send(nodes.Stranded(self._pack))
 
     def _fence(self, order):
-        late = [
-            unit
-            for whole, seconds in order.units.items()
-            for unit in self._tours.running(whole) or self._bundles.pieces(whole) or [whole]
-            if self._world.now >= self._running.get(unit, math.inf) + seconds
-        ]
-        for unit in (fenced := [] if self._world.has_effects else late[: order.most]):
-            self._tours.detach(unit)
-            self._bundles.detach(unit)
-        self._send(Fenced(fenced))
+        ages = {unit: self._world.now - since for unit, since in self._running.items()}
+        ages = {} if self._world.has_effects else ages
+        self._send(Fenced(fence(order, self._tours, self._bundles, ages)))
 
     def _fetch(self, wants):
         """Return how long it takes."""
@@ -477,7 +471,9 @@ def main():
         world = World(options, settings, lengths, Path(folder))
         gc.disable()  # Or the master would be charged for looking at the nodes' objects.
         figures = world.play(ends[:-1])
-    figures["ideal_s"] = ends[-1] if options.step_seconds else expected.ideal_seconds(lengths, slots)
+    figures["ideal_s"] = (
+        ends[-1] if options.step_seconds else expected.ideal_seconds(lengths, slots)
+    )
     figures["share_of_achievable_pct"] = 100 * figures["ideal_s"] / world.now
     print(json.dumps({name: round(float(n), 2) for name, n in (figures | world.counts).items()}))
 

@@ -21,6 +21,7 @@ from tessel.node.sharing import share_extents
 from tessel.node.tours import Tours
 from tessel.protocol import nodes
 from tessel.protocol.tours import Hurry, Relieve
+from tessel.protocol.twins import Fence, Fenced
 from tessel.protocol.work import SMALL_BYTES, Body, Define, Finished, Outcome, Part
 from tessel.store.layout import Allocator
 from tessel.store.parts import checksum
@@ -75,6 +76,20 @@ def _call(name, call, inputs):
     return _SHORT_SECONDS, dict(enumerate(outputs, ticket + 1))
 
 
+def fence(order, tours, bundles, ages):
+    """Split off the units that a real node would fence, given how long each has run."""
+    late = [
+        unit
+        for whole, seconds in order.units.items()
+        for unit in tours.running(whole) or bundles.pieces(whole) or [whole]
+        if ages.get(unit, -1) >= seconds
+    ]
+    for unit in (fenced := sorted(late, key=ages.get, reverse=True)[: order.most]):
+        tours.detach(unit)
+        bundles.detach(unit)
+    return fenced
+
+
 class Fleet:
     """What the nodes share. A subclass has `now` and `later`."""
 
@@ -111,6 +126,8 @@ class Node:
                 self._queue += (r for r, _ in self._bundles.unpack(Attempt.whole(message, 1, {})))
             case Relieve() | Hurry():
                 self._tours.on_order(message)
+            case Fence():
+                self._send(Fenced(fence(message, self._tours, self._bundles, self._ages())))
             case nodes.Free(extents):
                 for extent in extents:
                     self._fleet.store.pop(extent, None)
@@ -149,6 +166,9 @@ class Node:
             self._fleet.counts["messages"] += 1
             self._out(message)
 
+    def _ages(self):
+        return {unit: self._fleet.now - since for unit, (_, since) in self._running.items()}
+
     def _book(self, run, _):
         self._queue.append(run)
 
@@ -160,7 +180,7 @@ class Node:
         self._tours.fill()
         while self._queue and len(self._running) < self._slots * self.health:
             run = self._queue.popleft()
-            self._running[run.unit], fleet.busy = run, fleet.busy + 1
+            self._running[run.unit], fleet.busy = (run, fleet.now), fleet.busy + 1
             self._start(run, _decode(run.body))
         if not fleet.full_at and fleet.busy >= 0.95 * fleet.slots:
             fleet.full_at = fleet.now
@@ -190,7 +210,7 @@ class Node:
 
     def _end(self, run, unstored, made, continuing):
         fleet = self._fleet
-        if self._running.get(run.unit) is not run:
+        if run.unit not in self._running or self._running[run.unit][0] is not run:
             return
         stored, parts, small, reports, written = [], [], bytearray(), [], {}
         for name, outputs, _ in made:

@@ -1,4 +1,4 @@
-"""Running an overdue unit a second time, on another machine.
+"""Running a unit a second time, on another machine: an overdue one, or one that `backups` names.
 
 Neither attempt can do anything that others could see. The first is *fenced* before its *twin* is
 sent, which its node refuses if it has been outside already (`node/fences.py`). The twin is fenced
@@ -14,8 +14,10 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
+from functools import cache
 
 from tessel.core.attempts import Stage, Unit
+from tessel.core.backups import Backups
 from tessel.core.columns import gather
 from tessel.core.commits import Commits
 from tessel.core.dispatch import Dispatcher
@@ -29,6 +31,7 @@ from tessel.core.underway import Underway
 from tessel.protocol.ahead import FAR
 from tessel.protocol.nodes import Cause, Ran, Returned
 from tessel.protocol.twins import Fence, Fenced, Unfence
+from tessel.protocol.work import Size
 
 LEAST_SECONDS = 1.0  #: No unit is overdue sooner.
 _OVERDUE = 1.5  # In times of the longest that such a unit usually takes.
@@ -45,6 +48,7 @@ _ASKS_A_LENGTH = 4
 class _Race:
     first: Unit
     twin: Unit
+    is_backup: bool
 
 
 class Twins:
@@ -67,11 +71,13 @@ class Twins:
         self._barred: set[int] = set()  # Digests of functions.
         self._losses: Counter[int] = Counter()  # By kind: twins in a row that gained nothing.
         self._asked: set[Host] = set()  # They have yet to answer.
+        self._asked_for_backups: set[Host] = set()  # Some of those.
         self._ask_at: dict[int, float] = {}  # By unit.
-        self._fenced: list[Unit] = []  # They have yet to get their twins.
-        self._look_at = 0.0
+        self._fenced: list[tuple[Unit, bool]] = []  # They await their twins, which may be backups.
+        self._backups, self._look_at = Backups(graph, dispatcher), 0.0
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, *, is_behind: bool) -> None:
+        """A master that `is_behind` has no time for backups."""
         for race in [race for race in self._all() if not self._is_on(race)]:
             self._call_off(race)
         units, placement = self._underway.units, self._placement
@@ -88,20 +94,29 @@ class Twins:
             if not due or host in self._asked or not self._apart_from(host):
                 continue
             if most := self._count_worth_twins(host, patiences, free):
-                self._ask_at |= {n: now + seconds / _ASKS_A_LENGTH for n, seconds in due.items()}
-                self._asked.add(host)
-                self._outbox.send(host, Fence(due, most))
+                self._ask(host, due, most, now)
                 free -= len(due)
+        if not is_behind:
+            self._back_up(free, now)
 
     def on_fenced(self, host: Host, message: Fenced) -> None:
         self._asked.discard(host)
-        self._fenced += filter(None, map(self._underway.units.get, message.units))
+        units = filter(None, map(self._underway.units.get, message.units))
+        self._fenced += [(unit, host in self._asked_for_backups) for unit in units]
+        self._asked_for_backups.discard(host)
 
     def advance(self, now: float) -> None:
         """Call after each round of dispatch."""
+        able = cache(self._able_hosts) if self._fenced else self._able_hosts
         while self._fenced:
-            unit = self._fenced.pop()
-            if unit.host and unit.number in self._underway.units and not self._start(unit, now):
+            unit, is_backup = self._fenced.pop()
+            if not (unit.host and unit.tasks and unit.number in self._underway.units):
+                continue
+            size = self._graph.sizes[self._graph.tasks.kind[unit.tasks[0]]]
+            if twin := self._start(unit, able(unit.host, size), now):
+                self._races[unit.number] = self._races[twin.number] = _Race(unit, twin, is_backup)
+                self.started += 1
+            else:
                 self._outbox.send(unit.host, Unfence(unit.number))
 
     def on_ran(self, message: Ran, now: float) -> None:
@@ -119,7 +134,7 @@ class Twins:
             self._laggards.on_overtaken(first, now)
             self._take_over(race)
             return
-        if outcome.count and first.host and not first.host.slow:
+        if outcome.count and first.host and not (first.host.slow or race.is_backup):
             self._losses[kind] += 1
         # One that has handed over a part of its tasks may get a twin for the rest.
         self._call_off(race, is_final=message.unit == twin.number)
@@ -137,9 +152,11 @@ class Twins:
         self._commits.squash(unit)  # It has met the fence, so nobody is to blame.
         return True
 
-    def on_lost(self, host: Host) -> None:
+    def on_lost(self, host: Host, now: float) -> None:
         """Call before its units are given up. Those that it may keep running stay fenced."""
         self._asked.discard(host)
+        self._asked_for_backups.discard(host)
+        self._backups.on_lost(host, now)
         for race in self._all():
             if race.twin.host is host:
                 self._call_off(race)
@@ -152,6 +169,21 @@ class Twins:
 
     def _all(self) -> list[_Race]:
         return [race for number, race in self._races.items() if number == race.twin.number]
+
+    def _back_up(self, free: int, now: float) -> None:
+        def is_due(unit: Unit) -> bool:
+            is_asked = unit.host in self._asked or now < self._ask_at.get(unit.number, 0.0)
+            return not is_asked and self._may_race(unit)
+
+        for host, due in self._backups.find(free, is_due, now).items():
+            most = self._backups.most_a_node(free, min(due.values()) / _ASKS_A_LENGTH)
+            self._ask(host, due, most, now)
+            self._asked_for_backups.add(host)
+
+    def _ask(self, host: Host, due: dict[int, float], most: int, now: float) -> None:
+        self._ask_at |= {n: now + seconds / _ASKS_A_LENGTH for n, seconds in due.items()}
+        self._asked.add(host)
+        self._outbox.send(host, Fence(due, most))
 
     def _find_overdue(self, now: float) -> dict[Host, dict[int, float]]:
         """Return, by host and unit, the seconds that make it overdue if it has run for them."""
@@ -212,28 +244,26 @@ class Twins:
         )
         return [each for each in others if each.member.machine != host.member.machine]
 
-    def _start(self, first: Unit, now: float) -> bool:
+    def _able_hosts(self, apart_from: Host, size: Size) -> dict[Host, None]:
+        return {host: None for host in self._apart_from(apart_from) if host.member.size.holds(size)}
+
+    def _start(self, first: Unit, able: dict[Host, None], now: float) -> Unit | None:
         graph, dispatcher, tasks = self._graph, self._dispatcher, first.tasks
         if not (first.host and self._is_allowed and self._may_race(first)):
-            return False
+            return None
         revived, has_terms = self._lineage.revived, self._forwarding.has_terms
         if any(task in revived or has_terms(task) for task in tasks):
             self._ask_at[first.number] = math.inf
-            return False
-        size, walltimes = graph.sizes[graph.tasks.kind[tasks[0]]], dispatcher.walltimes
-        has_time = walltimes.test_for(tasks[0], now) if walltimes.apply else None
-        others = filter(has_time, self._apart_from(first.host))
-        able = [host for host in others if host.member.size.holds(size)]
-        hosts = {host: None for host in able if host in self._placement.idle}
-        hosts = hosts or dict.fromkeys(sorted(able, key=lambda h: h.load / h.open_cores)[:1])
+            return None
+        if dispatcher.walltimes.apply:
+            able = dict.fromkeys(filter(dispatcher.walltimes.test_for(tasks[0], now), able))
+        if self._placement.idle.keys().isdisjoint(able):
+            able = dict.fromkeys(sorted(able, key=lambda h: h.load / h.open_cores)[:1])
         plan = dispatcher.describe(tasks[:], self._laggards.expect_of_a_worker(first)[1])
         plan.body.is_twin = True
-        if not (hosts and all(v < 0 or graph.versions.extent[v] for v in plan.needed)):
-            return False
-        if twin := dispatcher.send_aside(plan, hosts, now):
-            self._races[first.number] = self._races[twin.number] = _Race(first, twin)
-            self.started += 1
-        return bool(twin)
+        if not (able and all(v < 0 or graph.versions.extent[v] for v in plan.needed)):
+            return None
+        return dispatcher.send_aside(plan, able, now)
 
     def _is_on(self, race: _Race) -> bool:
         """Either may have been squashed, with a unit that it read from."""

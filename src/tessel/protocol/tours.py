@@ -11,6 +11,8 @@ class Tour(Record):
     #: For each chain, the seconds of what must follow it. Infinite if the script is adding to it.
     beyond: list[float]
     wanted: list[int]  #: Tickets of the calls that tasks outside their chains are waiting for.
+    #: How many times sooner the node's work may end than it seems, as other jobs leave their cores.
+    speedup: float = 1.0
 
 
 class Relieve(Message):

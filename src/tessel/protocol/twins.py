@@ -10,7 +10,7 @@ class Fence(Message):
     """
 
     units: dict[int, float]
-    most: int
+    most: int  #: The oldest come first.
 
 
 class Fenced(Message):

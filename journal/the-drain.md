@@ -1,0 +1,1 @@
+# The drain: a death in it, and the largest of thirty jobs
