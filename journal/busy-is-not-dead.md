@@ -27,3 +27,36 @@ A member now also sends its keep-alives between two reads. They went out once a 
 but tasks can see that, and a script's own changes of priority must reach them.
 
 **Not shown.** The run on 100 machines was not repeated for this entry. A member whose turns pass about a second can still fail an idle caller.
+
+## A starved node was still lost
+
+**The problem.** In [the run of thirty jobs](where-the-time-goes/4-terabytes-and-run-ahead.md), one node of 490 was lost to ten jobs and came back. Its one core had had no idle time for a minute,
+and a third of it was stolen. One head of three also dropped it, as silent, so the silence was only just over the limit. The broken handshakes were a symptom.
+
+Keep-alives went out between two reads, or after 0.1 s of the process's user time. A node is one of dozens of runnable processes on its core, and one event, such as forking a
+job's workers, is mostly the kernel's time. No choice of places to send from can promise a message a second to a process that may not run for a second.
+
+| Option | Why, or why not |
+| --- | --- |
+| A longer limit | It slows the notice of every death |
+| A thread that sends | It needs the GIL, which the starved thread holds, and cannot share a TLS stream |
+| A higher priority for the node | Only root may have one |
+| Wait for as long as the peer's kernel acknowledges | A paused node's kernel does too, for ever |
+| The node asks for more time when it is starved | A starved node that then dies is noticed late |
+| **The last two together** | Only a node that is starved and is then paused is noticed late |
+
+A member reads from `schedstat` how long it has waited for a core, which a pause does not count towards. If that is over half of its time, it asks for as long as half a second of CPU would take it,
+or four times its latest silence, up to a minute. With a tenth of a core or more that is no more than the usual limit. The timer for keep-alives inside long work went from 0.1 to 0.02 s of CPU.
+
+`python -m bench.crowd --slots 64 --memory 3072 --peers 60 --members 900 --spinners 150 --limit 60` has ten jobs on three nodes, of which one shares a core with 150 spinning processes.
+
+| | Times that it was taken for dead |
+| --- | --- |
+| `248c519b`, with 60 spinners and 200 peers | 0 |
+| `248c519b` | 4 |
+| With patience | 0 |
+
+With the network taken down under a connection, in a namespace, three runs each noticed after 4.8 to 5.1 s with no patience, and 4.8 to 5.4 s with 40 s of it. The limits are 4.5 and 5.5 for both.
+
+**Not mended.** A new connection to so slow a node can still time out. The node then becomes a suspect, and gets no work until a probe passes, which is the relief that it needs.
+Starvation that goes from none to total within one beat gives no chance to ask.

@@ -42,6 +42,7 @@ def parse() -> argparse.Namespace:
     add("--seconds", type=float, default=3.0, help="of a step")
     add("--grow", type=int, default=0, help="MiB that a step grows to")
     add("--libraries", choices=["numpy", "top", "inside"], default="numpy", help="see study.py")
+    add("--spinners", type=int, default=0, help="processes that share the first node's one core")
     add("--limit", type=float, default=180.0, help="seconds")
     return parser.parse_args()
 
@@ -70,6 +71,19 @@ class Crowd:
         while not self.output("peers"):
             time.sleep(0.1)
         return nodes
+
+    def starve(self, node: Process) -> None:
+        core = {max(os.sched_getaffinity(0))}
+        for thread in os.listdir(f"/proc/{node.pid}/task"):
+            os.sched_setaffinity(int(thread), core)
+        for number in range(self._options.spinners):
+            spinner = self._start(f"spinner{number}", "-S", "-c", "while True: pass")
+            os.sched_setaffinity(spinner.pid, core)
+
+    def count_losses(self) -> int:
+        """Return how often a job or the head has taken a node for dead."""
+        texts = [path.read_text() for path in self._top.glob("*.err")]
+        return sum(text.count("lost node") + text.count("gone silent") for text in texts)
 
     def start_job(self, job: int) -> Process:
         return self._tessel(f"job{job}", "run", *self._arguments(job, self._options.seconds))
@@ -140,6 +154,8 @@ def main() -> None:
     ):
         crowd = Crowd(options, Path(top), stack)
         nodes = crowd.start_cluster()
+        if options.spinners:
+            crowd.starve(nodes[0])
         killers = [Killer(node.pid, options.memory * MB) for node in nodes]
         began, jobs = time.monotonic(), list(map(crowd.start_job, range(options.jobs)))
         while (seconds := time.monotonic() - began) < options.limit:
@@ -151,13 +167,15 @@ def main() -> None:
             for killer in killers:
                 killer.look()
         finished = [number for number, job in enumerate(jobs) if job.poll() == 0]
+        losses = crowd.count_losses()
         stack.close()
         right = sum(map(crowd.is_right, finished))
     killed = sum((killer.killed for killer in killers), Counter[str]())
     peak = max(killer.peak for killer in killers) / MB / options.memory
     print(
         f"{right} of {options.jobs} jobs right in {seconds:.1f} s (limit"
-        f" {crowd.least_seconds():.1f} s); peak {peak:.0%} of --memory; killed {dict(killed)}"
+        f" {crowd.least_seconds():.1f} s); peak {peak:.0%} of --memory; killed {dict(killed)};"
+        f" {losses} losses"
     )
     sys.exit(right < options.jobs)
 

@@ -29,11 +29,12 @@ import uvloop
 from bench.clusters import TESSEL
 from bench.tours import model
 from bench.tours.nodes import Fleet, Node
+from tessel.net.background import spawn
 from tessel.net.cluster import Cluster
 from tessel.net.connection import listen, pulse_between_reads
 from tessel.net.head_client import HeadClient
 from tessel.protocol import nodes
-from tessel.protocol.heads import Member, NodeStatus
+from tessel.protocol.heads import Member, Needs, NodeStatus
 from tessel.system import processor
 
 BLACKOUT_SECONDS = 12
@@ -141,6 +142,14 @@ async def start_machines(fleet, cluster, options):
     return machines
 
 
+async def start_rivals(cluster, options):
+    """Other users, who ask the head for all the slots, and never use their shares."""
+    await asyncio.sleep(options.rivals_at)
+    needs = Needs(options.nodes * options.slots, 1, [])
+    for number in range(options.rivals):
+        HeadClient(cluster).seek_grants(f"rival{number}", lambda: needs, lambda claims: None)
+
+
 async def measure(folder, options):
     def on_fault(_, context):
         if isinstance(context.get("exception"), OSError):  # Of a connection, whose owner hears.
@@ -151,6 +160,7 @@ async def measure(folder, options):
     asyncio.get_running_loop().set_exception_handler(on_fault)
     fleet, size = RealTimeFleet(options.nodes * options.slots), (options.members, options.years)
     machines = await start_machines(fleet, Cluster(folder / "cluster"), options)
+    spawn(start_rivals(Cluster(folder / "cluster"), options))
     for machine in machines[: options.sick]:
         machine.health = 1 / 6
     words = "run", "--quiet", "--cluster", folder / "cluster", STUDY, *size
@@ -178,7 +188,7 @@ async def measure(folder, options):
     phases = (line.split()[1:] for line in lines if line.startswith("phase"))
     figures = {f"{name}_s": float(when) - began for name, when, _ in phases}
     lengths = model.lengths(*size, options.seconds)
-    ideal = max(lengths.sum() / fleet.slots, lengths.sum(axis=1).max())
+    ideal = max(lengths.sum() * (options.rivals + 1) / fleet.slots, lengths.sum(axis=1).max())
     figures |= {
         "slots_full_s": max(0, fleet.full_at - began),
         "last_step_s": fleet.last_step_at - began,
@@ -186,6 +196,7 @@ async def measure(folder, options):
         "end_s": began + seconds - fleet.last_step_at,
         "ideal_s": ideal,
         "share_of_achievable_pct": 100 * ideal / seconds,
+        "master_pct_of_a_core": 100 * master_seconds / seconds,
         "master_us_a_call": 1e6 * master_seconds / (options.members * (2 * options.years + 2)),
     }
     print(
@@ -203,6 +214,8 @@ def main():
     parser.add_argument("--sick", type=int, default=0, help="nodes that use a sixth of their slots")
     add = parser.add_argument
     add("--blackout-at", type=float, default=math.inf, metavar="S", help="stop all nodes for 12 s")
+    add("--rivals", type=int, default=0, help="other users, each with an equal share")
+    add("--rivals-at", type=float, default=0, metavar="S", help="when they come")
     parser.add_argument("--kill-at", type=float, help="resume after this share of the steps")
     parser.add_argument("--port", type=int, default=23_000, help="the first of the head's three")
     options = parser.parse_args()

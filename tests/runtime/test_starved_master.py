@@ -16,7 +16,7 @@ def test_its_nodes_wait_longer_but_not_for_ever(monkeypatch):
         master, node = await connect(("127.0.0.1", port), key, Ping, id), await peers.get()
         node.on_message = lambda _: heard.set()
         connection.serve_many(nodes)
-        master._beat()
+        connection._send_keep_alives([master])
         master.send(Ping())
         await heard.wait()
         while not node.closed:

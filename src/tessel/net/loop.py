@@ -14,7 +14,7 @@ import uvloop
 from tessel.net.connection import pulse, pulse_between_reads
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
-_PULSE_CPU_SECONDS = 0.1
+_PULSE_CPU_SECONDS = 0.02  # That is over a second for a node with a 64th of a core.
 # Any line of these could send a message. Other code may be in the middle of sending one.
 _MAY_SEND = ("tessel.core.", "tessel.master.", "tessel.node.", "tessel.store.")
 
