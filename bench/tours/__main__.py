@@ -3,6 +3,9 @@
 The default is 499,200 calls on 100 nodes of 64 slots. It takes three cores and two minutes. A node
 that dies breaks its connections, and is not replaced. The answer is checked, and the last line has
 the figures.
+
+With `--kill-at` and `--keep DIR`, it stops at the kill, and leaves the job and the nodes' store
+there. Each later run with the same size and `--keep DIR` resumes from a copy of that.
 """
 
 import argparse
@@ -11,8 +14,10 @@ import gc
 import json
 import math
 import os
+import pickle
 import random
 import resource
+import shutil
 import signal
 import subprocess
 import sys
@@ -20,7 +25,7 @@ import tempfile
 import time
 import traceback
 from collections import defaultdict
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import psutil
@@ -45,7 +50,8 @@ class RealTimeFleet(Fleet):
 
     def __init__(self, slots):
         super().__init__(slots)
-        self.packs = defaultdict(set)  # By address.
+        self.packs = defaultdict(set)  # By name.
+        self.names = {}  # By address.
 
     def later(self, seconds, action):
         asyncio.get_running_loop().call_later(seconds, action)
@@ -58,7 +64,8 @@ class Machine:
         self._fleet, self._slots, self.node, self._lines = fleet, slots, None, []
         self._door, port = await listen(("127.0.0.1", 0), credentials, nodes.ToNode, self._opened)
         member = Member(name, name, ("127.0.0.1", port), slots, 2**38, False, processor.kind())
-        self._heads, self._packs = HeadClient(cluster), fleet.packs[member.address]
+        self._heads, self._packs = HeadClient(cluster), fleet.packs[name]
+        fleet.names[member.address] = name
         self._heads.join(member, Path(name), lambda: NodeStatus(0, 0, 0, {}), lambda jobs: None)
         return self
 
@@ -83,7 +90,7 @@ class Machine:
                     line.close()
                 case nodes.Open(pack, partner):
                     self._packs.add(pack)
-                    self._fleet.packs[partner].add(pack)
+                    self._fleet.packs[self._fleet.names.get(partner)].add(pack)
                     self.node.on_message(message)
                 case nodes.Hold(pack):
                     self._packs.add(pack)
@@ -150,21 +157,27 @@ async def measure(folder, options):
 
     asyncio.get_running_loop().set_exception_handler(on_fault)
     fleet, size = RealTimeFleet(options.nodes * options.slots), (options.members, options.years)
+    if (folder / "store").exists():
+        fleet.store, fleet.packs = pickle.loads((folder / "store").read_bytes())
     machines = await start_machines(fleet, Cluster(folder / "cluster"), options)
     for machine in machines[: options.sick]:
         machine.health = 1 / 6
     words = "run", "--quiet", "--cluster", folder / "cluster", STUDY, *size
     command = list(map(str, [*TESSEL, *words, options.seconds, options.outer]))
-    (folder / "work").mkdir()
+    (folder / "work").mkdir(exist_ok=True)
     with open(folder / "log", "w") as log:
         if options.kill_at:
+            fleet.haste = options.haste
             script = subprocess.Popen(command, cwd=folder / "work", stdout=log, stderr=log)
             try:
                 await watch(script, fleet, machines, options, options.kill_at * math.prod(size))
             finally:
                 script.kill()
             await asyncio.sleep(1)
-            fleet.full_at = 0.0
+            if options.keep:
+                (folder / "store").write_bytes(pickle.dumps((fleet.store, fleet.packs)))
+                return
+            fleet.full_at, fleet.haste = 0.0, 1.0
             print("The script is killed. All times now count from its second start.", flush=True)
         began = time.time()
         script = subprocess.Popen(command, cwd=folder / "work", stdout=log, stderr=log)
@@ -204,6 +217,8 @@ def main():
     add = parser.add_argument
     add("--blackout-at", type=float, default=math.inf, metavar="S", help="stop all nodes for 12 s")
     parser.add_argument("--kill-at", type=float, help="resume after this share of the steps")
+    add("--haste", type=float, default=1.0, help="speed the steps up so much before the kill")
+    add("--keep", type=Path, metavar="DIR", help="where a killed job is kept for many resumes")
     parser.add_argument("--port", type=int, default=23_000, help="the first of the head's three")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -211,17 +226,26 @@ def main():
     gc.disable()  # Its pauses would stop all nodes at once.
     pulse_between_reads()
     os.umask(0o022)  # The nodes' reports assume it.
-    with tempfile.TemporaryDirectory() as folder:
+    is_resumed = options.keep and not options.kill_at
+    if options.keep:
+        live, saved = options.keep.resolve() / "live", options.keep / "saved"
+        shutil.rmtree(live, ignore_errors=True)
+        shutil.copytree(saved, live) if is_resumed else live.mkdir(parents=True)
+    with nullcontext(live) if options.keep else tempfile.TemporaryDirectory() as folder:
+        os.environ["TESSEL_HOME"] = f"{folder}/home"
         place = "--cluster", f"{folder}/cluster"
         address = "--head=127.0.0.1:{}:{}:{}".format(*range(options.port, options.port + 3))
         quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        subprocess.run([*TESSEL, "init", *place, "--tls", address], check=True, **quiet)
+        if not is_resumed:
+            subprocess.run([*TESSEL, "init", *place, "--tls", address], check=True, **quiet)
         head = subprocess.Popen([*TESSEL, "head", *place, "--name", "head0"], **quiet)
         try:
             uvloop.run(measure(Path(folder), options))
         finally:
             head.terminate()
             head.wait()
+    if options.keep and options.kill_at:
+        shutil.copytree(live, saved)
 
 
 main()

@@ -82,6 +82,7 @@ class Fleet:
         self.store, self.counts = {}, Counter()
         self.slots, self.busy = slots, 0
         self.full_at = self.last_step_at = 0.0
+        self.haste = 1.0  #: Steps take their time divided by this.
 
 
 class Node:
@@ -174,6 +175,7 @@ class Node:
         for call in body.calls:
             name = self._kinds[call.kind]
             seconds, outputs = _call(name, call, [values.get(each) for each in call.inputs])
+            seconds /= fleet.haste
             if name == "tessel.replay":
                 seconds = len(call.inputs) * (_SWEPT_LOG_SECONDS if body.is_sweep else _LOG_SECONDS)
             values.update(outputs)
