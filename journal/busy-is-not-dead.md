@@ -30,7 +30,7 @@ but tasks can see that, and a script's own changes of priority must reach them.
 
 ## A starved node was still lost
 
-**The problem.** In [the run of thirty jobs](where-the-time-goes/4-terabytes-and-run-ahead.md), one node of 490 was lost to ten jobs and came back. Its one core had had no idle time for a minute,
+**The problem.** In [the run of thirty jobs](where-the-time-goes/4-terabytes-and-run-ahead-on.md), one node of 490 was lost to ten jobs and came back. Its one core had had no idle time for a minute,
 and a third of it was stolen. One head of three also dropped it, as silent, so the silence was only just over the limit. The broken handshakes were a symptom.
 
 Keep-alives went out between two reads, or after 0.1 s of the process's user time. A node is one of dozens of runnable processes on its core, and one event, such as forking a
