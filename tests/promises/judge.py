@@ -15,6 +15,7 @@ from tests.promises.scripts.marks import MARK, printed_attempts, without_nonces
 ORACLE_RUN = 0
 _RESULT = re.compile(r"result(\d+)\.bin")
 _SCRIPTS_OWN = "kept", "archive", "run/", "rows.txt"  # It may be seen writing these, as anywhere.
+_LOST = re.compile(r"lost node (\w+)")
 _LEAST_TASK_BYTES = 108  # What a call with no arguments, inputs or outputs takes of the window.
 
 
@@ -186,13 +187,22 @@ def _revoked(job):
     return count
 
 
+def _may_remake(job):
+    """A value whose two nodes are away may be made again, by tasks that write no log.
+
+    It counts only with the same checksum, so a dated job can remake only what has no nonce.
+    """
+    lost = {name for end in job.ended.values() for name in _LOST.findall(end["stderr"])}
+    return not job.is_logged or (job.plan["nonces"] == "dated" and len(lost) >= 2)
+
+
 def no_rerun(job):
     if job.plan["every_copy_lost"]:
         return
     if (revoked := _revoked(job)) and not job.untraced and not any(_stale(job, job.attempts)):
         yield f"{revoked} done tasks were revoked, and no attempt had read anything stale"
     done = Counter(task for _, task in _standing(job))
-    if job.is_logged:  # Otherwise a value whose nodes are away may be made again meanwhile.
+    if not _may_remake(job):
         done.update(task for batch in job.batches for task in batch["redone"])
     if twice := sorted(task for task, count in done.items() if count > 1):
         yield f"the ledger has {len(twice)} tasks done twice: {twice[:10]}"

@@ -269,6 +269,18 @@ def test_a_job_whose_records_are_lost_may_be_refused(events):
     assert judge(doctored)[0] == []
 
 
+@pytest.mark.parametrize(
+    ("nonces", "lost", "is_excused"),
+    [("dated", "ab", True), ("dated", "aa", False), ("random", "ab", False)],
+)
+def test_a_remake_needs_two_lost_nodes_and_tasks_with_no_log(nonces, lost, is_excused, events):
+    doctored = copy.deepcopy(events)
+    add_batch(redone=[1])(doctored)
+    edit("job", "nonces", lambda _: nonces)(doctored)
+    edit("ended", "stderr", lambda _: "".join(f"lost node {name};" for name in lost))(doctored)
+    assert ("no_rerun" not in {each.promise for each in judge(doctored)[0]}) == is_excused
+
+
 @pytest.mark.parametrize("name", DOCTORS)
 def test_a_doctored_history_is_caught(name, events):
     promise, doctor = DOCTORS[name]

@@ -42,3 +42,18 @@ WAYS = {
 def test_a_program_is_found_while_it_runs(way, ids):
     with Command([sys.executable, "-c", textwrap.dedent(SOURCE), WAYS[way], ids]) as script:
         assert script.wait() == 0, str(script)
+
+
+RELAYED = """
+    from tessel.paths.programs import Programs
+    from tessel.undo.programs.streams import Relay
+    (programs := Programs()).saw_start()
+    relay = Relay()
+    assert programs.find() and not programs.are_running()
+"""
+
+
+def test_the_relay_of_programs_output_is_no_program():
+    """A resume that replays its programs has no relay, and must treat its paths in the same way."""
+    with Command([sys.executable, "-c", textwrap.dedent(RELAYED)]) as script:
+        assert script.wait() == 0, str(script)
