@@ -65,7 +65,7 @@ def test_an_interrupted_write_is_made_once(cluster, tmp_path, mode, rest, text):
 
 
 ANYWHERE = """
-import itertools, sys
+import itertools, signal, sys
 from pathlib import Path
 from tessel import WriteFile, task
 
@@ -74,13 +74,15 @@ def begin(path: WriteFile):
     Path(path).write_text("first ")
 
 def interrupt(frame, event, _):
-    '''Raise at one of the points where Python runs handlers, once the bytes may be written.'''
+    '''Press Ctrl-C at a point where Python runs handlers, once the bytes may be written.'''
     global left, has_begun
     has_begun |= event == "return" and frame.f_code.co_name in ("before_call", "on_disk")
     if has_begun and event in ("call", "c_return") and not frame.f_code.co_flags & 32:
         if (left := left - 1) < 0:
-            raise KeyboardInterrupt
+            sys.setprofile(None)
+            signal.raise_signal(signal.SIGINT)
 
+signal.signal(signal.SIGINT, signal.default_int_handler)
 for point in itertools.count():
     begin(path := f"log{point}")
     left, has_begun = point, False

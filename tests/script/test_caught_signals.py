@@ -97,3 +97,64 @@ def test_an_event_can_be_set_again_wherever_the_signal_comes():
     for point in interrupt_everywhere(event.set):
         assert not event._cond._lock.locked(), point
     assert event.is_set()
+
+
+IN_A_MESSAGE = """
+import signal, sys, tessel
+
+@tessel.task
+def double(number):
+    return 2 * number
+
+def press(frame, *_):
+    if frame.f_code.co_name == "append_frame" and getattr(frame.f_locals["message"], "calls", None):
+        sys.setprofile(None)
+        for _ in sys.argv[1:]:
+            sys.call_tracing(signal.raise_signal, (signal.SIGINT,))
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+tessel.sync(double(0))
+assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+sys.setprofile(press)
+try:
+    while True:
+        tessel.sync(double(1))
+except KeyboardInterrupt:
+    print(tessel.sync(double(50)))
+"""
+
+
+def test_ctrl_c_waits_for_the_end_of_a_message(cluster, tmp_path):
+    write_files(tmp_path, {SCRIPT: IN_A_MESSAGE})
+    outcome = cluster.runner.run(tmp_path, args=["once"])
+    assert (outcome.status, outcome.stdout) == (0, "100\n"), str(outcome)
+
+
+def test_a_second_one_does_not(cluster, tmp_path):
+    write_files(tmp_path, {SCRIPT: IN_A_MESSAGE})
+    outcome = cluster.runner.run(tmp_path, args=["once", "again"])
+    assert outcome.status == 1 and "cut a message short" in outcome.stderr, str(outcome)
+
+
+UNCHANGED = """
+import ctypes, signal, traceback, tessel
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+libc = ctypes.CDLL(None)
+libc.signal.restype = ctypes.c_void_p
+pythons = libc.signal(signal.SIGINT, libc.abs)
+tessel.sync(tessel.task(lambda: 1)())
+signal.raise_signal(signal.SIGINT)
+print("the compiled handler has had it")
+libc.signal(signal.SIGINT, ctypes.c_void_p(pythons))
+try:
+    signal.raise_signal(signal.SIGINT)
+except KeyboardInterrupt as error:
+    print([frame.name for frame in traceback.extract_tb(error.__traceback__)])
+"""
+
+
+def test_elsewhere_it_is_as_in_plain_python(cluster, tmp_path):
+    write_files(tmp_path, {SCRIPT: UNCHANGED})
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.stdout == "the compiled handler has had it\n['<module>']\n", str(outcome)

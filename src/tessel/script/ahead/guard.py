@@ -108,7 +108,7 @@ class Guard:
     def _tell(self, event: str, *args: object) -> Any:
         return self._try(lambda: getattr((self._forker or self._load()).script, event)(*args))
 
-    @handlers.step
+    @handlers.atomic_step
     def _try(self, deed: Callable[[], Any]) -> Any:
         if not self._is_on:
             return None
