@@ -7,14 +7,19 @@ import pytest
 
 from tessel.core import backups, tours, twins
 from tessel.core.laggards import _Record
+from tessel.core.master import Master
+from tessel.core.sessions import Sessions
+from tessel.master.observer.losses import Losses
 from tessel.node.tours import Tours
 from tessel.node.turns import Chain, Rota
+from tessel.protocol.insight import Doing
 from tessel.protocol.work import Call
+from tests.simulator import calm
 from tests.simulator.test_laggards import cluster as cluster
 from tests.simulator.test_laggards import waves
 from tests.simulator.test_tours import story as story
 from tests.simulator.test_twins import FAULTS, going_outside
-from tests.simulator.touring import eagerly, simulate_ensemble
+from tests.simulator.touring import eagerly, simulate_ensemble, touring
 
 LAST = "1.0"  # It takes 25 s, and all others 10.
 
@@ -119,6 +124,45 @@ def test_all_members_begin_early_if_other_jobs_may_leave_their_cores(
     story.at(90)
     assert all(story.starts[6 * member + 1] for member in range(72)) == have_begun
     story.finish()
+
+
+def blamed(monkeypatch, count, other_cores=0):
+    """Return what `tessel why` says of so many members, whose steps each have a quick reader."""
+    watching = {}
+
+    def tick(master, tick=Master.tick):
+        tick(master)
+        losses = watching.get(master) or watching.setdefault(master, Losses(master))
+        losses.doing = Doing(activity="results")
+        losses.review()
+        losses.sample()
+
+    def lengths(luck, member):
+        return lambda: min(luck.paretovariate(2), 4)
+
+    monkeypatch.setattr(Master, "tick", tick)
+    monkeypatch.setattr(Sessions, "other_cores", other_cores)
+    with touring():
+        master = calm.play(calm.members(0, count, 8, lengths, reader=0.01))[1]
+    limits = watching[master].limits(0, 0.0)
+    worst = max(limits, key=lambda limit: limit.overall)
+    assert not any("reader()" in limit.problem for limit in limits)
+    return worst.cause, "step()" in worst.problem
+
+
+@pytest.mark.parametrize(
+    ("count", "other_cores", "truth"),
+    [
+        (8, 0, ("result_chain", True)),
+        (48, 0, ("few_tasks", True)),
+        (200, 900, ("fair_share", False)),
+    ],
+)
+def test_why_tells_too_few_members_from_a_drain_and_from_a_small_share(
+    monkeypatch, count, other_cores, truth
+):
+    cause, names_step = blamed(monkeypatch, count, other_cores)
+    assert (cause, names_step) == truth
 
 
 def chain_of(number, links, price):

@@ -1,5 +1,6 @@
 """What the graph's strands say about chains of tasks. No function here walks a very long one."""
 
+from collections import Counter
 from collections.abc import Iterator
 from itertools import islice, pairwise
 
@@ -26,6 +27,30 @@ def is_through_an_argument(graph: Graph, link: int) -> bool:
         for version in graph.inputs(link)[:_SAMPLED_INPUTS]
         if version > 0
     )
+
+
+def dearest_link(master: Master, task: int) -> int:
+    """Return a call, from this one on, of the function that the chain's time goes on.
+
+    A chain's start is often only an input to it, and its end a quick reader of its last link.
+    """
+    graph, estimates = master.graph, master.dispatcher.estimates
+    kinds = {link: graph.tasks.kind[link] for link in _following(graph, task)}
+    counts = Counter(graph.kinds[kind].name for kind in kinds.values())
+    is_repeating = len(kinds) > MIN_LINKS and max(counts.values()) > 2
+
+    def weight(link: int) -> tuple[bool, float, int]:
+        kind = kinds[link]
+        count, seconds = counts[graph.kinds[kind].name], estimates.seconds[kind]
+        return is_repeating and count > 1, seconds * estimates.is_timed(kind), link
+
+    return max(kinds, key=weight)
+
+
+def calls_left(graph: Graph, task: int, link: int) -> int:
+    """Count the next few calls in a task's chain that are of the same function as `link`."""
+    names = [graph.kinds[graph.tasks.kind[each]].name for each in (link, *_following(graph, task))]
+    return names.count(names[0]) - 1
 
 
 def gathers(graph: Graph, task: int) -> bool:
