@@ -24,7 +24,7 @@ from tessel.paths.grounds import Grounds
 from tessel.paths.hidden import Hidden
 from tessel.paths.history import History
 from tessel.paths.hooks import unwatched
-from tessel.paths.names import Name, Names, is_within, parents
+from tessel.paths.names import Name, NameInNewFolder, Names, is_within, parents
 from tessel.paths.operands import (
     BY_SCRIPT,
     GONE,
@@ -300,8 +300,8 @@ class Describer:
             self._snapshots.forget(path)
         if not entry.guarded:
             entry.times = entries[self._table.above(path)[0]].times
-        self._table.add(path, entry)
-        if entry.guarded and exists(path):
+        self._table.add(path, entry, has_new_folder := type(name) is NameInNewFolder)
+        if entry.guarded and not has_new_folder and exists(path):
             entry.guarded = False
             self._publisher.overwriting[path] = ticket, _calling_line()
             entry.guarded = self._disk.guard(path, base, is_linked=bool(mode & LINKED))
@@ -383,12 +383,14 @@ class Describer:
             return self._path(mode, PATH, text := str(value), self._cache.get(text))
         if kind is ScratchPath:
             text, claim = unwrap(value)
+            is_unnamed, claim.is_unused = claim.is_unused and not claim.pinned, False
             if claim.number in self._scratch.on_disk:
                 return self._path(mode, PATH, text, None)
             folder = claim.folder
             if mode & READ or folder in self._below or text.rpartition("/")[0] != folder:
                 return self._path(mode, PATH, text, Name(text, None))
-            self._writes.append((Name(text, None), mode))  # The first use of its folder.
+            name = NameInNewFolder(text, None) if is_unnamed else Name(text, None)
+            self._writes.append((name, mode))  # The first use of its folder.
             return mode & ~SETS_PERMISSIONS, PATH, text, None, ()
         if value is None:
             return None

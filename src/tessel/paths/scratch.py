@@ -37,10 +37,11 @@ _HARMLESS = {
 class Claim:
     """Lives for as long as a path object can name a scratch folder."""
 
-    __slots__ = ("_ended", "folder", "number", "pinned")
+    __slots__ = ("_ended", "folder", "is_unused", "number", "pinned")
 
     def __init__(self, number: int, folder: str, ended: Callable[[int], None]) -> None:
         self.number, self.folder, self._ended, self.pinned = number, folder, ended, False
+        self.is_unused = True  #: No call has been described with a path in it.
 
     def __del__(self) -> None:
         if not self.pinned:
@@ -98,7 +99,7 @@ unwrap: Callable[[Any], tuple[str, Claim]] = _slot.__get__
 
 def _wrap(text: str, claim: Claim) -> ScratchPath:
     path = object.__new__(ScratchPath)
-    _slot.__set__(path, (text, claim))
+    _slot.__set__(path, [text, claim])  # `values.originals` would keep a tuple, and so the claim.
     return path
 
 

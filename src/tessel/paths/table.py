@@ -104,11 +104,12 @@ class Table(PathTable[Entry]):
         super().__init__()
         #: Gives the entries that are kept aside, of the scratch folder that a path is in.
         self.parked: Callable[[str], Mapping[str, Entry]] = lambda path: {}
-        self.before_adding: Callable[[str, Entry], None] = lambda path, entry: None
+        self.before_adding: Callable[[str, Entry, bool], None] = lambda *_: None
         self.before_removal: Callable[[str], None] = lambda path: None
 
-    def add(self, path: str, entry: Entry) -> None:
-        self.before_adding(path, entry)
+    def add(self, path: str, entry: Entry, has_new_folder: bool = False) -> None:
+        """With `has_new_folder`, the disk is known to lack its folder, and to have the next."""
+        self.before_adding(path, entry, has_new_folder)
         super().add(path, entry)
 
     def remove(self, path: str) -> Entry:

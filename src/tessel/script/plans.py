@@ -2,14 +2,13 @@
 
 `Caller.call` makes about seventy tests, of which nearly all find nothing to do. Once a line has
 made some calls, each part is asked to `keep` the reasons why: it tells a guard what must stay so.
-A call that passes the guards takes only the steps below. Any other returns to the general way,
+A call that passes the guards takes only the steps in `_plans.c`. Any other returns to the general way,
 before anything has been submitted. So a plan may be dropped at any time, and decides nothing.
 
 A new test in `Caller.call`, `Homes.send`, `PackedTask.sender` or a wrapper in `script.submit` must
 go into the `keep` beside it. `tests/script/test_plans.py` holds them to that.
 """
 
-import gc
 import threading
 from collections.abc import Callable
 from time import perf_counter
@@ -20,6 +19,8 @@ from tessel.client.future import Future, make_future
 from tessel.client.link import Link
 from tessel.cpython._calling import nearest
 from tessel.objects.renaming.plan import Replan
+from tessel.paths.describe import UnusualPaths
+from tessel.script import _plans
 from tessel.script.ambient.installed import history
 from tessel.script.ambient.installed.homes import CALLS_PER_FREEZE, Homes
 from tessel.script.printing.output import Output
@@ -30,6 +31,7 @@ from tessel.usercode.sites import Site, Sites
 from tessel.values import hooks
 from tessel.values._guard import Guard
 from tessel.values.calls import NO_FILES
+from tessel.values.errors import CannotTravel
 from tessel.values.literals import marks_for_call
 
 if TYPE_CHECKING:
@@ -78,56 +80,31 @@ class Planner:
 
     def plan(self, site: Site, way: ShortWay, widening: Widening | None, is_calm: Guard) -> Plan:
         """`is_calm` stands for the tests that come before a call's place in the output is noted."""
-        link, lock, number, freeze = self._link, self._lock, site.number, self._homes.freeze
-        (before_first, before_second), send, rename, recall, is_ready, reader = way
-        tables, entries = self._waiter.aliases.defaults, self._waiter.entries
-        unguarded, end_call = self._sites.catchers.unguarded, self._output.end_call
-        last_calls, counts = history.last_calls, history.counts
+        (before_first, before_second), send, rename, paths, is_ready, reader = way
+        tables, entries, output = self._waiter.aliases.defaults, self._waiter.entries, self._output
 
-        @handlers.step
+        def end() -> None:
+            if tables.awaited:
+                tables.after_call()
+            if entries.exposed:
+                entries.after_call()
+            output.end_call(True)
+
+        steps = _plans.Plan(
+            acquire=self._lock.acquire, release=self._lock.release, link=self._link,
+            site=site.number, recall=paths and paths.recall, is_calm=is_calm, nearest=nearest,
+            unguarded=self._sites.catchers.unguarded,
+            is_as_before=widening and widening.is_as_before, freeze=self._homes.freeze,
+            calls_per_freeze=CALLS_PER_FREEZE, last_calls=history.last_calls,
+            counts=history.counts, describe=paths and paths.describe_if_plain, no_files=NO_FILES,
+            before_first=before_first, before_second=before_second, is_ready=is_ready, hooks=hooks,
+            marks_for_call=marks_for_call, send=send, rename=rename, reader=reader,
+            misses=(Replan, UnusualPaths, CannotTravel), make_future=make_future, end=end,
+            clock=perf_counter, planner=self,
+        )  # fmt: skip
+
+        @handlers.step  # It knows a step by its frame.
         def follow(args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType) -> Any:
-            with lock:
-                if recall is not None and (repeat := recall(args, kwargs)) is None:
-                    return None
-                if not is_calm() or nearest(caller, unguarded) is not True:
-                    return None
-                if widening is not None and not widening.is_as_before(args, caller):
-                    return None
-                if not link.submitted % CALLS_PER_FREEZE:
-                    freeze()
-                ticket, threshold = 0, gc.get_threshold()[0]
-                try:
-                    gc.set_threshold(0)  # A finalizer would find objects half renamed.
-                    last_calls[number] = link.next_ticket
-                    counts[number] += 1
-                    before_first()
-                    before_second()
-                    if recall is None:
-                        files = NO_FILES if is_ready() else None
-                    else:
-                        files = repeat.files(is_ready)  # type: ignore[union-attr]
-                    if files is None or (hooks.marks_calls and marks_for_call(args, kwargs)):
-                        pass
-                    elif rename is None:
-                        ticket = send(args, kwargs, (), files)
-                    else:
-                        ticket = rename(args, kwargs, files)
-                except Replan:
-                    pass
-                finally:
-                    gc.set_threshold(threshold)
-                    if reader.lent:
-                        reader.end_call()
-                if not ticket:
-                    counts[number] -= 1
-                    return None
-                result = make_future(ticket + 1)
-                if tables.awaited:
-                    tables.after_call()
-                if entries.exposed:
-                    entries.after_call()
-                end_call(True)
-                self.last_call = perf_counter()
-                return result
+            return steps(args, kwargs, caller)
 
         return follow
