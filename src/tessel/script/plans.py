@@ -2,8 +2,8 @@
 
 `Caller.call` makes about seventy tests, of which nearly all find nothing to do. Once a line has
 made some calls, each part is asked to `keep` the reasons why: it tells a guard what must stay so.
-A call that passes the guards takes only the steps in `_plans.c`. Any other returns to the general way,
-before anything has been submitted. So a plan may be dropped at any time, and decides nothing.
+A call that passes the guards takes only the steps in `_plans.c`. Any other returns to the general
+way, before anything has been submitted. So a plan may be dropped at any time, and decides nothing.
 
 A new test in `Caller.call`, `Homes.send`, `PackedTask.sender` or a wrapper in `script.submit` must
 go into the `keep` beside it. `tests/script/test_plans.py` holds them to that.
