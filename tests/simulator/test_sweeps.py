@@ -91,6 +91,24 @@ def test_a_homes_batches_in_a_row_share_one_lane_or_have_one_each(count, length)
     assert [len(tasks) for tasks, _ in lanes] == [length] * (4 * count // length)
 
 
+def test_homes_go_round_in_program_order_whichever_logs_are_made_first(monkeypatch, tmp_path):
+    def lay_out(self, stretch, lay_out=sweeps.Sweeps._lay_out):
+        seen.extend(host.member.name for _, host in stretch)
+        return lay_out(self, stretch)
+
+    seen, script, luck = [], calm.Script(), random.Random(0)
+    script.steps.append(("sync", script.call(0, 0.003, sizes=(5000,))))  # So its size is known.
+    total = script.call(0, 3, sizes=(9000,))
+    for _ in range(8):
+        gate = script.call(2, luck.uniform(0.1, 1))
+        logs = script.call(0, 0.003, gate, (5000,), gate) + script.call(0, 0.003, gate, (5000,))
+        total = script.call(1, 0.02, total + logs, (9000,))
+    monkeypatch.setattr(sweeps.Sweeps, "_lay_out", lay_out)
+    monkeypatch.setattr(homes.Homes, "_holder", lambda *_: None)
+    play_calmly(Program([*script.steps, ("sync", total)], 10**9, varies=False), tmp_path)
+    assert len(set(seen)) == 4 and seen[:4] == seen[4:]
+
+
 def test_a_replay_that_suits_no_sweep_is_found_by_halving(tally, tmp_path):
     play_calmly(sums(0, late=0, awkward=[13]), tmp_path)
     assert BATCHES - 8 <= tally["swept"] < BATCHES and tally["sweeps"] <= 12

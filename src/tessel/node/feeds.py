@@ -23,8 +23,11 @@ class Feeds:
         self._early: dict[int, list[Feed]] = {}  # For units that the master's orders lag behind.
         self._latest = 0
 
-    def booked(self, unit: int) -> None:
+    def booked(self, unit: int, crew: Crew) -> None:
         """Call for each lane. A master numbers its units in the order that it sends them."""
+        # Connect now. On the way of a sweep's first slab, the handshakes would come one by one.
+        for address in set(crew.mates.values()) - {self._address}:
+            self._network.tell(address, Relay(self._attach.job, self._attach.epoch, [], 0, b""))
         self._latest, self._queued[unit] = unit, self._early.pop(unit, [])
         self._early = {later: feeds for later, feeds in self._early.items() if later > unit}
 
