@@ -20,7 +20,7 @@ from tessel.node.bundles import Bundles
 from tessel.node.sharing import share_extents
 from tessel.node.tours import Tours
 from tessel.protocol import nodes
-from tessel.protocol.tours import Hurry, Relieve
+from tessel.protocol.tours import Hurry, Relieve, Unstore
 from tessel.protocol.work import SMALL_BYTES, Body, Define, Finished, Outcome, Part
 from tessel.store.layout import Allocator
 from tessel.store.parts import checksum
@@ -110,7 +110,7 @@ class Node:
             case nodes.Run():
                 self._fleet.counts["units"] += 1
                 self._queue += (r for r, _ in self._bundles.unpack(Attempt.whole(message, 1, {})))
-            case Relieve() | Hurry():
+            case Relieve() | Hurry() | Unstore():
                 self._tours.on_order(message)
             case nodes.Free(extents):
                 for extent in extents:

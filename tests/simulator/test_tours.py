@@ -308,6 +308,41 @@ def test_a_large_state_is_not_stored_for_other_chains_news(monkeypatch):
     assert deferred < 0.7 * stored_outputs(job(), 1)
 
 
+def delay_trust(monkeypatch, is_checked):
+    """Every function uses undeclared files, and the first use is checked when the test says."""
+
+    def consider(self, sites, original=trust.Trust._consider):
+        self.user_kinds.update(range(3))
+        self._first_use.update(dict.fromkeys(sites, 0))
+        original(self, sites if is_checked(self) else ())
+
+    monkeypatch.setattr(trust, "_CALLS", 2)
+    monkeypatch.setattr(trust.Trust, "_consider", consider)
+
+
+def test_a_tour_that_was_dealt_before_its_trust_stores_little_once_that_comes(story, monkeypatch):
+    delay_trust(monkeypatch, lambda _: story.world.clock.now >= 22)
+    story.begin(12, 12, 300_000)
+    story.at(22)
+    master = story.world.run.master
+    assert master.dispatcher.tours.are_under_way and not story.tally["Unstore"]
+    master.dispatcher._forwarding.reserve.trust._consider([0])
+    story.finish()
+    stored = [task for task in story.starts if master.graph.versions.checksum[2 * task]]
+    assert len(stored) < 12 * 12 / 2
+    # Nor is what had run by then. The first two calls to end went in plain units.
+    early = {task for task, at in story.ended_at.items() if at < 22 and task % 12 != 1}
+    assert len(early) > 6 and early.intersection(stored) <= {2, 14}
+
+
+@pytest.mark.parametrize("first", [0, 10])
+def test_the_promises_hold_when_trust_comes_during_tours(first, monkeypatch):
+    delay_trust(monkeypatch, lambda self: self._calls.total() > 30)
+    with eagerly() as tally:
+        outcomes = [simulate_ensemble(seed).outcome for seed in range(first, first + 10)]
+    assert "finished" in outcomes and tally["Unstore"]
+
+
 def test_a_state_that_is_never_cheap_stays_in_its_worker(monkeypatch):
     monkeypatch.setattr(trust, "_CALLS", 16)
     script, book = members(0, 7 * SLOTS, 5, uneven(0.5), sizes=(2**20, 20)), Session._book_turn

@@ -21,6 +21,7 @@ class Holdings:
         self.outputs: dict[int, Part] = {}  #: By version.
         self.load = 0.0  #: Of those, as a part of what a leg may hold.
         self.is_deferred = False  #: Legs leave it out, since it would store a large state.
+        self.may_be_stale = False  #: Its last turn read undeclared files.
         self._read: dict[int, int] = {}  # The inputs' checksums.
         self._turns: list[tuple[list[int], Finished]] = []
 
@@ -35,7 +36,7 @@ class Holdings:
             version: parts[index] if index else Part(size, digest, small[start : start + size])
             for version, index, start, size, digest in outcome.stored
         }
-        outcome.stored = []
+        outcome.stored, self.may_be_stale = [], outcome.may_be_stale
         self.calls += calls
         self.outputs |= outputs
         self.load += sum(map(_load_of, outputs.values()))

@@ -36,7 +36,14 @@ class Hurry(Message):
     ticket: int
 
 
-Order = Relieve | Narrow | Hurry
+class Unstore(Message):
+    """A tour's lines have earned trust since it was dealt, so it need not store these after all."""
+
+    tour: int
+    versions: list[int]
+
+
+Order = Relieve | Narrow | Hurry | Unstore
 
 
 class Leg(Message):

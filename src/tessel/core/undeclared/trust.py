@@ -37,6 +37,10 @@ class Trust:
     def is_dear(self) -> bool:
         return self._copies.live_bytes > _DEAR_BYTES
 
+    @property
+    def _usual_calls(self) -> int:
+        return _DEAR_CALLS if self.is_dear else _CALLS
+
     def inherit(self, kind: int, earlier: int | None) -> None:
         """A function is sent anew. Its first calls may be fused, so its habits must be expected."""
         if earlier in self.user_kinds:
@@ -47,6 +51,11 @@ class Trust:
         site = self._graph.tasks.site[task]
         is_known = self._graph.tasks.kind[task] in self.user_kinds or site in self._factor
         return is_known and site not in self.sites
+
+    def is_due(self, site: int, ticket: int) -> bool:
+        """Whether a site has trust, or only waits for the check of a use before this ticket."""
+        has_calls = site not in self._factor and self._calls[site] >= self._usual_calls
+        return site in self.sites or (has_calls and self._first_use.get(site, ticket) < ticket)
 
     def users_among(self, unit: Sequence[int]) -> list[int]:
         """Return those that `may_use_files`."""
@@ -96,7 +105,7 @@ class Trust:
 
     def _consider(self, sites: Iterable[int]) -> None:
         """Uses count once the first has been checked. To wait for more would store too much."""
-        usual = _DEAR_CALLS if self.is_dear else _CALLS
+        usual = self._usual_calls
         for site in sites:
             is_checked = self._first_use.get(site, 0) < self._order.retired
             good = self._calls[site] - (0 if is_checked else self._uses[site])
