@@ -8,6 +8,9 @@ import textwrap
 import pytest
 
 from tessel.intercept.preload import loaded
+from tessel.protocol.ahead import FAR, SPECULATIVE
+from tessel.protocol.work import Call
+from tessel.worker.private import Private
 from tests.support.cases import with_imports
 from tests.support.scripts import EMBEDDED, SCRIPT, assert_same, run_with_oracle, write_files
 
@@ -121,3 +124,10 @@ def test_nor_does_it_use_what_a_library_has_opened_on_import(outlet, tmp_path):
     assert outcome.status == 0, str(outcome)
     assert outcome.report["ahead: attempts"] > 0
     assert set(written) == {0, 3, 6}
+
+
+def test_a_worker_whose_first_attempts_are_wasted_still_gives_samples_of_some():
+    private = Private()
+    private.ahead = SPECULATIVE
+    sampled = [n for n in range(1, 40) if private.may_be_early(Call(0, FAR + n, 1, b"", []))]
+    assert sampled == [1, 2, 4, 8, 16, 32]

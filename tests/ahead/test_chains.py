@@ -56,6 +56,24 @@ def test_nothing_else_does(body):
     assert not is_chain(body)
 
 
+@pytest.mark.parametrize(
+    ("over", "body", "is_retry"),
+    [
+        ("('plain', 'slow')", "model(t, out);found = grep(out);if found:; break", True),
+        ("range(1, MOST + 1)", "if model(t) > 0:; return t", True),
+        ("enumerate(WAYS)", "try:; print(model(t)); break;except ValueError:; pass", True),
+        ("range(MOST)", "try:; print(model(t));except ValueError:; continue;break", True),
+        ("range(1000)", "if model(t) > 0:; break", False),
+        ("range(unknown)", "if model(t) > 0:; break", False),
+        ("WAYS", "print(model(t))", False),
+        ("WAYS", "for k in ks:; if model(t, k):;  break", False),
+    ],
+)
+def test_a_short_loop_that_may_end_after_its_call_counts_as_a_chain(over, body, is_retry):
+    text = PRELUDE.format("\n".join(f" {line}" for line in body.split(";"))).replace("steps", over)
+    assert ((1, 0) in find(ast.parse(f"{text}MOST, WAYS = 3, ['a', 'b']"))) is is_retry
+
+
 def test_only_a_shared_generator_after_the_first_call_counts_as_a_late_draw():
     assert is_chain("x = model(t);model(x, rng.permutation(9))", find_draws)
     assert not is_chain("x = model(rng.normal());model(x)", find_draws)

@@ -32,7 +32,7 @@ ONE_CASE_IN = 400
 USUAL_HAZARDS = (
     *("writes-an-untracked-file", "dates-a-folder", "worker-has-kept", "by-the-script"),
     *("dumps-core", "scripts-process", "then-replaces", "out-of-sight", "upgrades-late"),
-    "only-in-wrong-turns",
+    *("only-in-wrong-turns", "folder-has-another-mode"),
 )
 WRONG_TURNS = """@task
 def score(m):

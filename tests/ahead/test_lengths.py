@@ -11,13 +11,13 @@ from tessel.core.ahead.lengths import Lengths
 CORES = 32
 
 
-def schedule(lengths, members, first=0):
+def schedule(lengths, members, first=0, has_end=True):
     """Run members, each a chain of calls as (numbers, seconds). Return the order and the share.
 
     The spine stays as far ahead as the master wants, and the script passes all that has ended.
     """
     held, running, order, ended = [], [], [], set()
-    now, known, passed = 0.0, 0, 0
+    now, known, passed, finale = 0.0, 0, 0, math.inf
 
     def enter(member, call):
         start = lengths.start_for("model", members[member][call][0], (first + member, call))
@@ -28,6 +28,15 @@ def schedule(lengths, members, first=0):
             lengths.begin_member((first + known, 0), CORES)
             enter(known, 0)
             known += 1
+        if known == len(members) and has_end:
+            lengths.end_spine((first + known, 0))
+        if finale != (finale := lengths.finale):
+            for entry in [
+                each for each in held if lengths.is_in_finale((first + each[1], each[2]))
+            ]:
+                held.remove(entry)
+                heapq.heapify(held)
+                enter(*entry[1:])
         if held and len(running) < CORES:
             order.append(call := heapq.heappop(held)[1:])
             heapq.heappush(running, (now + members[call[0]][call[1]][1], *call))
@@ -69,6 +78,28 @@ def test_other_members_of_one_call_start_in_program_order():
 def test_the_last_members_of_many_calls_share_the_slots():
     """In program order, four and a half waves take as long as five."""
     assert schedule(Lengths(), [[([], 1.0)] * 10] * (9 * CORES // 2))[1] > 0.95
+
+
+@pytest.mark.parametrize("count", [CORES + 8, 2 * CORES + 16])
+def test_a_few_long_members_more_than_the_slots_take_no_whole_wave(count):
+    rng = random.Random(0)
+    members = [[([], rng.uniform(3, 7)) for _ in range(12)] for _ in range(count)]
+    assert schedule(Lengths(), members)[1] > 0.92 > schedule(Lengths(), members, has_end=False)[1]
+
+
+def test_a_spine_that_ends_behind_another_starts_no_finale():
+    lengths = Lengths()
+    for member in range(2 * CORES):
+        lengths.begin_member((member, 0), CORES)
+        for call in range(2):
+            lengths.start_for("model", [], (member, call))
+    lengths.end_spine((1, 0))
+    assert not lengths.is_in_finale((CORES, 0))
+    lengths.end_spine((2 * CORES - 1, 0))
+    assert lengths.is_in_finale((CORES, 0))
+    assert not lengths.is_in_finale((0, 0))
+    lengths.begin_member((2 * CORES, 0), CORES)
+    assert not lengths.is_in_finale((CORES, 0))
 
 
 def test_after_a_wrong_guess_a_members_later_call_goes_first():

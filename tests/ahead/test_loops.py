@@ -277,6 +277,34 @@ def test_later_turns_run_while_the_script_waits_in_a_loop_that(run, loop):
     assert run(LOOPS[loop]).report["ahead: adopted"] > 0
 
 
+def test_the_first_member_goes_on_while_the_script_is_held_up(run):
+    """As it is by the trials of its first calls."""
+    text = """
+        @task
+        def step(member, year, x):
+            if year == 0 == member:
+                meet(WAITS, True)
+            elif year == 0:
+                meet(WAITS + 1, True)
+            elif not IS_LINE_BY_LINE and (member, year) == (0, 2):
+                ctypes.CDLL(None).prctl(15, f"{TOKEN}+".encode())
+            return x + member + year
+
+        def is_held_up():
+            from tessel.script.ahead.ending import trace
+            return trace.who == "script" and f"{TOKEN}+" not in names()
+
+        for member in range(2):
+            x = 0.0
+            for year in range(3):
+                x = float(step(member, year, x))
+                while not IS_LINE_BY_LINE and year == 0 == member and is_held_up():
+                    time.sleep(0.05)
+            print(x)
+        """
+    assert run(text).report["ahead: adopted"] > 0
+
+
 @pytest.mark.parametrize("loop", ["calls again after its wait", "waits at every step", "retries"])
 def test_relays_finish_turns_if_no_finisher_fits(run, loop):
     text = """

@@ -7,6 +7,9 @@ the work that the member has left, and members *end* roughly in program order.
 
 A call's length often follows one of its numbers, such as a count of steps. The work after it is
 learned from the members that the script has passed. See journal/longest-members-first.md.
+
+Once a spine has come to the loop's end, the last members of several calls form a *finale*: they
+share one turn, and so end together. Otherwise 40 members on 32 slots would take as long as 64.
 """
 
 import bisect
@@ -28,6 +31,12 @@ _LEAD = 2
 _MOST_CALLS = 256  # Of one member. Later ones start at once.
 _STEPS_OVER_LONGEST = 1.25  # If a member's longest call is more of it, it counts as one step.
 _WARY_WAVES = 8  # Of members, after a wrong guess has thrown some away.
+_FINALE_WAVES = 1.75  # With more, the script has more members to get through after the last task.
+_FINALE_SECONDS = 0.1  # Of a member, for each core. With less, that costs more than a finale gains.
+_LEADERS = (
+    9  # The script's first member and its lookouts' are in no finale, as their ends are news.
+)
+_AT_ONCE = -_LEAD * _MOST_WAVES - _FINALE_WAVES  # No other start is earlier.
 _TINY = 1e-300
 _START = attrgetter("start")
 
@@ -91,11 +100,21 @@ class Lengths:
         self._last: Place = ()  # Of the attempts so far.
         self._turn = self._wary_until = 0.0
         self._longest = 0.0  # Of the recent guesses, over a member's mean.
+        self._has_later_calls = self._has_last_member = False
+        self._cores = 0
+
+    @property
+    def finale(self) -> float:
+        """The turn that all later members share. If that changes, ask for their starts again."""
+        is_worth_it = not self._whole.samples or self._whole.y > _FINALE_SECONDS * self._cores
+        is_due = self._has_last_member and self._has_later_calls and is_worth_it
+        return self._turn - _FINALE_WAVES if is_due else math.inf
 
     @property
     def waves(self) -> float:
         """How many more members for each core must be known, for all to start in time."""
-        return max(0.0, self._longest - 1) + self._is_steered
+        may_have_steps = self._has_later_calls and not self._whole.samples
+        return max(0.0, self._longest - 1) + (self._is_steered or may_have_steps)
 
     @property
     def _is_steered(self) -> bool:
@@ -108,24 +127,41 @@ class Lengths:
             self._turn += 1 / max(cores, 1)
             self._longest *= 1 - 1 / (_MOST_WAVES * max(cores, 2))
             self._members.append(_Member(place, self._turn))
+            self._has_last_member, self._cores = False, cores
+
+    def end_spine(self, place: Place) -> None:
+        """One has ended, with its last call there."""
+        self._has_last_member |= 0 < self._count_to(place) == len(self._members)
+
+    def is_in_finale(self, place: Place) -> bool:
+        count = self._count_to(place)
+        is_leader = count <= _LEADERS * (not self._whole.samples)
+        return not is_leader and self._members[count - 1].turn > self.finale
 
     def start_for(self, name: str, numbers: Sequence[float], place: Place) -> float:
         """Return when a new attempt should start, on a clock that only serves to order them."""
         is_late, self._last = place <= self._last, max(place, self._last)
         if not (member := self._member_at(place)) or len(member.calls) >= _MOST_CALLS:
-            return 0.0
+            return _AT_ONCE
         rank = sum(each < place for each in member.calls)
         member.calls[place] = name, 0.0
+        self._has_later_calls |= rank > 0
         known = self._functions.get((name, len(logs := _logs(numbers))))
         seconds = known.guess(logs) if known else 0.0
-        if self._is_steered and (rest := self._rests.get((name, rank))):
+        is_last = self.is_in_finale(place)
+        is_learned = self._is_steered and (self._whole.samples >= _LEAST_SAMPLES or not is_last)
+        if is_learned and (rest := self._rests.get((name, rank))):
             share = min((seconds + max(0.0, rest.at(seconds))) / self._whole.y, _MOST_WAVES)
-        elif is_late:
-            return 0.0
+        elif is_last and rank and not is_learned:
+            share = 1 / (1 + rank)  # The member that has had the fewest calls goes next.
+        elif is_late and (rank or not is_last):
+            return _AT_ONCE
         else:
             share = seconds / known.seconds.y if known and known.best is not None else 1.0
         self._longest = max(self._longest, share)
-        return max(0.0, member.turn - _LEAD * share)
+        if is_last:
+            return self.finale - _LEAD * share
+        return start if (start := member.turn - _LEAD * share) > 0 else _AT_ONCE
 
     def learn(self, name: str, numbers: Sequence[float], place: Place, seconds: float) -> None:
         """An attempt has ended."""
@@ -160,7 +196,7 @@ class Lengths:
 
         Steering has twice as many members under way, and so doubles what a wrong guess wastes.
         """
-        self._last, self._members = (), []
+        self._last, self._members, self._has_last_member = (), [], False
         if has_wasted and self._whole.samples:
             self._wary_until = self._turn + _WARY_WAVES
 

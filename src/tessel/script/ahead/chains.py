@@ -10,6 +10,7 @@ import math
 import random
 from collections.abc import Iterable
 
+from tessel.script.ahead.habits import FEW_TURNS
 from tessel.usercode.gating import sources, turns
 from tessel.usercode.gating.syntax import root_name, walk
 
@@ -39,9 +40,17 @@ def _chained_loops(file: str) -> set[turns.Position]:
 
 
 def find(tree: ast.AST) -> set[turns.Position]:
-    """Return the loops whose first call gets a variable that hangs on the last turn's results."""
+    """Return the loops whose first call gets a variable that hangs on the last turn's results.
+
+    Retries count too: short loops that a result can end, whose later turns are seldom wanted.
+    """
     tasks = _tasks_in(tree)
-    return {_start(loop) for loop in _loops_in(tree) if _Flow(tasks).is_chain(loop)}
+    sizes = _constant_sizes(tree)
+    return {
+        _start(loop)
+        for loop in _loops_in(tree)
+        if _Flow(tasks).is_chain(loop) or _is_retry(loop, tasks, sizes)
+    }
 
 
 def find_draws(tree: ast.AST) -> set[turns.Position]:
@@ -49,7 +58,7 @@ def find_draws(tree: ast.AST) -> set[turns.Position]:
     tasks, found = _tasks_in(tree), set()
     for loop in _loops_in(tree):
         calls = [part for part in walk(loop) if type(part) is ast.Call]
-        first = min((c.end_lineno or 0 for c in calls if _callee(c) in tasks), default=math.inf)
+        first = _end_of_first_call(loop, tasks)
         own = _names(walk(loop), ast.Store)
         if any(
             c.lineno > first and _callee(c) in _DRAWS and root_name(c.func) not in own
@@ -57,6 +66,53 @@ def find_draws(tree: ast.AST) -> set[turns.Position]:
         ):
             found.add(_start(loop))
     return found
+
+
+def _constant_sizes(tree: ast.AST) -> dict[str, float]:
+    """Return each name's largest whole number or count of items. Infinity stands for unknown."""
+    pairs = [
+        (t, node.value) for node in walk(tree) if type(node) is ast.Assign for t in node.targets
+    ]
+    sizes: dict[str, float] = {}
+    for target, value in pairs:
+        if type(target) is ast.Name:
+            sizes[target.id] = max(sizes.get(target.id, 0), _size(value, sizes))
+        elif type(target) is ast.Tuple and type(value) is ast.Tuple:
+            pairs += zip(target.elts, value.elts, strict=False)
+    return sizes
+
+
+def _size(node: ast.AST, sizes: dict[str, float]) -> float:
+    match node:
+        case ast.Constant(int(number)):
+            return number
+        case ast.Name(name):
+            return sizes.get(name, math.inf)
+        case ast.Tuple(items) | ast.List(items) if items and ast.Starred not in map(type, items):
+            return len(items)
+        case ast.BinOp(left, ast.Add(), right):
+            return _size(left, sizes) + _size(right, sizes)
+        case ast.Call(ast.Name("range"), [end] | [_, end]) | ast.Call(
+            ast.Name("enumerate"), [end, *_]
+        ):
+            return _size(end, sizes)
+    return math.inf
+
+
+def _is_retry(loop: ast.For | ast.While, tasks: set[str], sizes: dict[str, float]) -> bool:
+    """A result may come in a file, so any way out after the first call counts."""
+    if type(loop) is not ast.For or _size(loop.iter, sizes) > FEW_TURNS:
+        return False
+    inner = [part for each in _loops_in(loop) if each is not loop for part in walk(each)]
+    exits = (
+        n for n in walk(loop) if type(n) is ast.Return or (type(n) is ast.Break and n not in inner)
+    )
+    return any(each.lineno > _end_of_first_call(loop, tasks) for each in exits)
+
+
+def _end_of_first_call(loop: ast.stmt, tasks: set[str]) -> float:
+    calls = (part for part in walk(loop) if type(part) is ast.Call and _callee(part) in tasks)
+    return min((call.end_lineno or 0 for call in calls), default=math.inf)
 
 
 def _loops_in(tree: ast.AST) -> list[ast.For | ast.While]:

@@ -10,6 +10,7 @@ _IDLE_TURNS = 4  # They earn a chain its first new try. Each further try takes f
 _LEAST_PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS = 0.05, 60.0
 _MOST_EXCUSES, _EXCUSES_A_HIT = 2, 0.25
 MOST_UNSAMPLED = 3  #: Waits, after which a loop that should be carried is left after all.
+FEW_TURNS = 8  #: An inner loop that a test ends within so many is not worth a spine.
 _LEAST_WASTE = 4  # Attempts from one line.
 _MEMORY = 256  # Calls from one line, after which the older ones count half.
 

@@ -159,6 +159,8 @@ class Spine(_Scout):
                 return None
             if finisher := self._hand_over():
                 return finisher
+        elif wait.fetch and (finisher := self._hand_over_first_turn()):
+            return finisher
         self._skip(wait)
         return None
 
@@ -248,7 +250,7 @@ class Spine(_Scout):
     def _report_chain(self, earlier: list[Turn] | None) -> None:
         turned = self._stack.compare(earlier)[1] if earlier else None
         if turned and not turned.habit.retries:
-            self._link.say(words.write(words.Word.CHAIN, turned.habit.number))
+            self._link.say(words.write(words.Word.CHAIN, turned.habit.number, self._found))
             self.end("its turns are a chain")
 
     def _hand_over(self) -> Role | None:
@@ -277,6 +279,12 @@ class Spine(_Scout):
             finisher = self._forker.fork_finisher(scope, may_look_out=may_look_out)
             return finisher if isinstance(finisher, Role) else None
         return None
+
+    def _hand_over_first_turn(self) -> Role | None:
+        """The script's first calls wait for their trials, and its first member need not."""
+        scope = next((turn for turn in self._free_turns() if turn.loop.habit.goes_on), None)
+        is_first = scope and not scope.loop.habit.has_turned and self._scope is self._stack.root
+        return self._hand_over() if is_first and not self._forker.needs_relays else None
 
     def _to_look_out_from(self, scope: Turn | None, free: list[Turn]) -> Turn | None:
         """Return the turn that a lookout is to finish, unless the script has finished one such."""
@@ -392,6 +400,9 @@ class Probe(Spine):
     def __init__(self, link: ScoutLink, forker: "Forker", known: Knowledge, scope: Turn) -> None:
         super().__init__(link, forker, known, scope)
         self._habit.rung = Rung.CARRY
+
+    def _hand_over(self) -> None:
+        pass
 
     def _note_call(self, call: Call) -> None:
         self._tell_of_first(call)

@@ -9,7 +9,7 @@ _FORM = struct.Struct("<BIQ")
 
 
 class Word(enum.IntEnum):
-    CHAIN = 0  #: Each turn of a loop needs the last.
+    CHAIN = 0  #: Each turn of a loop needs the last. The count is as for `DONE`.
     DONE = 1  #: The script's own spine ends, with calls made in so many turns.
     #: The digest of the first call of the loop's next turn, if the present one is left, or carried.
     LEFT, CARRIED = 2, 3

@@ -14,7 +14,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 from os import R_OK, W_OK, access, stat_result  # By name, because the ones in `os` get wrapped.
-from stat import S_IFMT, S_IFREG, S_ISREG, S_IWUSR
+from stat import S_IFMT, S_IFREG, S_ISDIR, S_ISREG, S_IWUSR
 from typing import NamedTuple
 
 from tessel.paths.dates import this_run
@@ -222,7 +222,10 @@ class Checker:
                 yield self._of_other_mode(path, task.report)
 
     def _other_modes(self, task: Settled) -> Iterator[Stale]:
-        """Yield what earlier tasks left with other modes, and folders copied with too wide ones."""
+        """Yield what earlier tasks left with other modes, and folders copied with too wide ones.
+
+        A task that has run ahead may have found any folder with a scout's mode, or an older one.
+        """
         if (uses := task.uses) is None:
             return
         folders = (pair for pair in enumerate(uses.writes) if pair[1].deed is Deed.MAKE_FOLDER)
@@ -231,6 +234,7 @@ class Checker:
         for read in (read for read in uses.reads if read.mode and not read.old):
             is_tasks = (path := read.path) in self._ahead or path in self._written.set_modes
             is_tasks |= self._written.changed_at(path) > 0
+            is_tasks |= task.report.is_ahead and S_ISDIR(read.mode)
             if not (is_tasks or (read.is_listing and read.mode in copied)):
                 continue
             mode = self._mode_at(path, task.report.ticket) or read.mode
