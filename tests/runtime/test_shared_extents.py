@@ -39,6 +39,8 @@ def test_every_version_keeps_its_bytes_in_any_order_of_reading(tmp_path):
     assert max(part.size for part in finished.parts) <= SHARED_EXTENT_BYTES
     assert all(start % ALIGNMENT == 0 for _, part, start, *_ in finished.outcome.stored if part)
     inputs, by_part = inputs_of(finished, tmp_path), sorted(finished.outcome.stored, key=_place)
+    modest = {version: data for version, data in values.items() if len(data) <= SHARED_BYTES}
+    assert dict(inputs.read_modest([*values, 10**6])) == modest
     for version in *values, *(entry[0] for entry in by_part):
         data = inputs.read(version)
         assert data == values[version]
@@ -60,6 +62,8 @@ def test_damage_to_a_shared_extent_is_noticed(tmp_path):
     inputs.read(1), inputs.read(2)
     with pytest.raises(CorruptInput):
         inputs.read(3)
+    with pytest.raises(CorruptInput):
+        list(inputs.read_modest([1, 2, 3]))
 
 
 @pytest.mark.parametrize(("count", "reports"), [(7, ()), (20, range(1, 15))])

@@ -3,7 +3,7 @@
 import operator
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import repeat
 from typing import Any
 
@@ -162,7 +162,9 @@ class Waiter:
         unfinished: list[Future] = []
         newest = max(map(get_version, futures), default=0) if self.ambient.leftovers.deferred else 0
         for start in range(0, len(futures), _FETCH_AT_ONCE):
-            self._fetch_futures(batch := futures[start : start + _FETCH_AT_ONCE], failed)
+            end = start + _FETCH_AT_ONCE
+            later = futures[end : end + _FETCH_AT_ONCE]
+            self._fetch_futures(batch := futures[start:end], failed, later)
             if search is None or len(futures) < _MANY or not search.finish_with(batch):
                 unfinished += batch
         if held := self.objects.held:
@@ -217,6 +219,7 @@ class Waiter:
         *,
         partial: bool = False,
         most: int | None = None,
+        upcoming: Sequence[int] = (),
     ) -> list[Value]:
         """With `known`, the failures met so far, wait only until the earliest is certain."""
         if len(versions) == 1 and not partial and (own := self._failures.of_result(versions[0])):
@@ -224,7 +227,12 @@ class Waiter:
         first = min(map(_ticket, known)) if known else 0
         with self._link.tidying:
             return self._link.fetch(
-                versions, partial=partial, hasty=known is not None, failure=first, most=most
+                versions,
+                partial=partial,
+                hasty=known is not None,
+                failure=first,
+                most=most,
+                upcoming=upcoming,
             )
 
     def _await_cells(
@@ -298,10 +306,13 @@ class Waiter:
         values = list(map(value_of, futures))
         return tuple(values) if type(result) is tuple else values[0]
 
-    def _fetch_futures(self, futures: list[Future], failed: list[Report]) -> None:
+    def _fetch_futures(
+        self, futures: list[Future], failed: list[Report], later: Sequence[Future] = ()
+    ) -> None:
+        """The values of the `later` ones travel while these are decoded."""
         batch = list(filter(get_version, futures))
         if versions := list(map(get_version, batch)):
-            values = self._fetch(versions, failed)
+            values = self._fetch(versions, failed, upcoming=[*map(get_version, later)])
             with self._lock:
                 if len(batch) < _MANY or not self._settle_in_bulk(batch, versions, values):
                     self._settle(batch, versions, values, failed)

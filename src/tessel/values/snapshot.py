@@ -70,13 +70,16 @@ class Snapshot:
         foreign: Mapping[int, Any],
         mapped: Sequence[Mapped] = (),
         decoded: Sequence[Any] = (),
+        borrowed: int = 0,
     ) -> None:
         """Objects in `foreign`, by id, are somebody else's to watch.
 
         If the values have just been decoded, `decoded` may be all the objects that got numbers.
+        Those hold `borrowed` values of inputs.
         """
         self._contents: Contents | None = None
-        if len(decoded) >= MANY_OBJECTS and (parts := _take_apart([[*values], *decoded])):
+        are_many = len(decoded) + borrowed >= MANY_OBJECTS
+        if are_many and (parts := _take_apart([[*values], *decoded])):
             self._contents, values = parts
         self._values, self._foreign, self._mapped = values, foreign, mapped
         self._taken = self._take()

@@ -1,7 +1,9 @@
 """One call's arguments in a worker (see `tessel.values.calls`), and what the task did to them."""
 
 import marshal
+import operator
 from collections.abc import Iterable, Iterator
+from itertools import repeat
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,6 +14,7 @@ from tessel.values._contents import count_references, risen
 from tessel.values.compare import change_between, difference
 from tessel.values.decoder import Decoder
 from tessel.values.errors import Unfit
+from tessel.values.garbage import Uncollected
 from tessel.values.joins import Spot
 from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
@@ -23,13 +26,15 @@ from tessel.values.members import (
     mutable_objects,
 )
 from tessel.values.modules import is_user_class
-from tessel.values.nodes import ATOMS, MARSHAL_VERSION
+from tessel.values.nodes import ATOMS, INPUT, MARSHAL_VERSION
 from tessel.values.recorder import Handle
 from tessel.values.sheaves import Sheaf
-from tessel.values.snapshot import Mapped, Snapshot, changed_read
+from tessel.values.snapshot import MANY_OBJECTS, Mapped, Snapshot, changed_read
 from tessel.worker.programs import Program
 from tessel.worker.tables import MAX_SPILL_BYTES, Decoded, Spill, spill_of
-from tessel.worker.versions import Loaded, Versions
+from tessel.worker.versions import Loaded, Simple, Versions
+
+_NONE_SIMPLE = Simple({}, {})
 
 
 class Taken(NamedTuple):
@@ -54,7 +59,7 @@ class Arguments(Decoder):
         *("_own", "_paths", "_program", "_snapshot", "_versions", "_written", "_writing"),
         *("args", "bound", "function", "has_live", "kwargs", "mapped", "writes"),
         *("_carried", "_read_tables", "_spill", "_taken", "_traced", "_unsettled", "defaults"),
-        *("_are_unchanged", "_decoded"),
+        *("_are_unchanged", "_decoded", "_simple"),
     )
 
     def __init__(self, call: Call, program: Program, versions: Versions, paths: Any) -> None:
@@ -66,6 +71,7 @@ class Arguments(Decoder):
         self._groups: dict[int, list[Any]] = {}
         self._taken: dict[int, list[Any] | None] = {}  # Inputs that end here: objects by position.
         self._kept: dict[Any, Any] = {}  # Inputs that later tasks can use too, by key.
+        self._simple = _NONE_SIMPLE
         self._traced: list[Any] = []  # Keys of those in which the task has left traces.
         self._read_tables: list[tuple[int, dict[int, Any]]] = []  # Each with its input's position.
         self.mapped: list[Mapped] = []
@@ -77,6 +83,8 @@ class Arguments(Decoder):
             :10
         ]
         Decoder.__init__(self, table, blocks)
+        if binding and len(self._inputs) >= MANY_OBJECTS:
+            self._borrow_simple()
         self._writing, self._carried = True, writes
         self.writes: list[Any] = [
             group if type(group) is int else self.each(group) for group in writes
@@ -123,6 +131,9 @@ class Arguments(Decoder):
             self._spill = None
 
     def items(self, items: Any) -> list[Any]:
+        if self._simple.groups and (values := self._run_of_simple(items)):
+            self.borrowed += values
+            return values
         return self.each(items) if self._spill is None else self._spill.items(items, self)
 
     def entries(self, keys: Any, values: Any) -> Any:
@@ -139,13 +150,16 @@ class Arguments(Decoder):
         if own and self.flat == len(own):
             self._before = marshal.dumps(own, MARSHAL_VERSION)
         elif own:
-            self._snapshot = Snapshot(self._values(), self._foreign(), self.mapped, own)
+            watched = self._values(), self._foreign(), self.mapped, own
+            self._snapshot = Snapshot(*watched, borrowed=len(self.borrowed))
             self._unsettled = forms.unsettled(self.objects, self._own)
             own += arrays.bases(own)
         own += self.wrappers
         for kept in self._kept.values():
             if type(kept) is Loaded:
                 own += kept.objects
+        if self._simple.alike:
+            own += (array for _, array in self._simple.arrays())
         self._held = own
         self._counts = count_references(own)
 
@@ -169,9 +183,12 @@ class Arguments(Decoder):
         for kept in list(self._kept.values()) if self._kept else ():
             if type(kept) is Loaded and not kept.snapshot.holds():
                 self._traced.append(kept.key)
-                self._compare_input(kept)
+                self._compare_input(kept.version, kept.group, kept.objects)
             if type(kept) is Loaded and kept.unsettled:
                 self._tell_forms(kept)
+        for position in self._simple.changed() if self._simple.alike else ():
+            group = self._groups[position]
+            self._compare_input(self._inputs[self._first + position], group, group)
         if self._unsettled:
             hooks.tell(forms.EVENT, {at: forms.of(self.objects[at]) for at in self._unsettled})
 
@@ -235,6 +252,8 @@ class Arguments(Decoder):
                 is_bare = codec.is_bare(kept.group)
                 objects = [(codec.WHOLE, kept.group[0])] if is_bare else enumerate(kept.numbered)
                 yield ~(self._first + position), objects
+        for position, array in self._simple.arrays():
+            yield ~(self._first + position), [(codec.WHOLE, array)]
 
     def written_objects(self) -> Iterator[tuple[int, Iterable[tuple[int, Any]]]]:
         """The same for what it writes, unless that was handed on: no other call has read that."""
@@ -339,6 +358,24 @@ class Arguments(Decoder):
             self._groups[position] = group
         return group
 
+    def _borrow_simple(self) -> None:
+        with Uncollected():
+            read = self._inputs[self._first + self._written :]
+            self._simple = self._versions.borrow_simple(read, self._written)
+        self._groups |= self._simple.groups
+
+    def _run_of_simple(self, items: Any) -> list[Any] | None:
+        """Return the values of nodes that name simple inputs in a row, as a list of results does."""
+        if type(items) is not list or not items or type(items[0]) is not tuple:
+            return None
+        positions = range(first := items[0][1], first + len(items)) if items[0][0] == INPUT else ()
+        expected = zip(repeat(INPUT), positions, repeat(0))
+        if not (positions and all(map(operator.eq, items, expected))):
+            return None
+        if not all(map(self._simple.groups.__contains__, positions)):
+            return None
+        return [self._groups[position][0] for position in positions]
+
     def _note_loaded(self, at: int, loaded: Loaded) -> None:
         self._kept[loaded.key] = loaded
         if loaded.tables:
@@ -377,7 +414,9 @@ class Arguments(Decoder):
         untouched = Arguments(self._call, self._program, self._versions, self._paths)
         untouched._groups = self._groups
         untouched.decode(marshal.loads(self._call.arguments), binding=False)
-        foreign = self._foreign()
+        # Both decodings have the very same inputs, so one that is in another's place is a change.
+        inputs = set(map(id, untouched.borrowed)).difference(map(id, self.objects))
+        foreign = self._foreign().keys() - inputs
         for (_, old, _), (name, new, is_argument) in zip(
             untouched.named(), self.named(), strict=True
         ):
@@ -390,18 +429,18 @@ class Arguments(Decoder):
         risen = {at: form for at, form in left.items() if form > kept.unsettled[at]}
         hooks.tell(forms.INPUTS_EVENT, self._first + position, risen)
 
-    def _compare_input(self, loaded: Loaded) -> None:
-        untouched = codec.decode(self._versions.read(loaded.version))
-        for old, new in zip(untouched, loaded.group, strict=True):
+    def _compare_input(self, version: int, group: list[Any], objects: list[Any]) -> None:
+        untouched = codec.decode(self._versions.read(version))
+        for old, new in zip(untouched, group, strict=True):
             if change := change_between(old, new):
-                raise change.classify(self._blame(loaded, new, change.path))
+                raise change.classify(self._blame(objects, new, change.path))
 
-    def _blame(self, loaded: Loaded, changed: Any, path: str) -> Exception:
+    def _blame(self, decoded: list[Any], changed: Any, path: str) -> Exception:
         """Return an error that names the argument through which the task reached an input."""
         for name, value, is_argument in self.named():
             if value is changed:
                 return changed_read(name, path, is_argument=is_argument)
-        known = set(map(id, loaded.objects))
+        known = set(map(id, decoded))
         for name, value, is_argument in self.named():
             objects = [] if self.is_written(value) else _inside(value)
             bases = [value.base for value in objects if isinstance(value, np.ndarray)]
@@ -419,6 +458,7 @@ class JoinedArguments(Arguments):
         """`stand_ins` are by where they are. The inputs that have no entry stay as they are."""
         super().__init__(plain._call, plain._program, plain._versions, plain._paths)
         self._stand_ins, self._own_stand_ins = stand_ins, stand_ins.get(0, {})
+        self._simple = plain._simple.without({~where - plain._first for where in stand_ins})
         loaded = {id(k.group): k for k in plain._kept.values() if type(k) is Loaded}
         for position, group in plain._groups.items():
             at, is_live = plain._first + position, plain._taken.get(position, ()) is None
@@ -438,6 +478,12 @@ class JoinedArguments(Arguments):
 
     def spilled(self, index: int) -> Any:
         return Decoder.spilled(self, index)
+
+    def _borrow_simple(self) -> None:
+        pass  # The first decoding has.
+
+    def _run_of_simple(self, items: Any) -> None:
+        return None  # Some may have stand-ins.
 
     def may_have_kept(self) -> bool:
         return True  # The garbage of the first decoding spoils the counts.

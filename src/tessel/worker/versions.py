@@ -8,11 +8,15 @@ as long as every task leaves it unchanged and keeps no part of it.
 import bisect
 import itertools
 import marshal
+import math
 from collections import Counter
-from typing import Any
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
 
 from tessel.protocol.work import LARGE_BYTES, Call
-from tessel.values import arrays, codec, defaults, forms, literals, sheaves
+from tessel.values import arrays, codec, defaults, forms, literals, nodes, sheaves
 from tessel.values.errors import CannotTravel, refuse
 from tessel.values.marks import Apply
 from tessel.values.snapshot import Mapped, Snapshot
@@ -61,6 +65,35 @@ class Loaded:
         self.tables = defaults.among(self.numbered)
         self.unsettled = forms.strictly_unsettled(self.numbered)
         self.snapshot = Snapshot(self.group, {}, self.mapped, () if stand_ins else self.numbered)
+
+
+class Simple(NamedTuple):
+    """Many inputs that are each an atom or a modest array. They need no `Loaded` of their own."""
+
+    groups: dict[int, list[Any]]  #: By position.
+    #: For the arrays: the positions of those with one dtype and shape, and their checksums.
+    alike: dict[tuple[np.dtype, tuple[int, ...]], dict[int, int]]
+
+    def arrays(self) -> Iterator[tuple[int, np.ndarray]]:
+        for position in itertools.chain.from_iterable(self.alike.values()):
+            yield position, self.groups[position][0]
+
+    def changed(self) -> Iterator[int]:
+        """Yield the positions of the arrays that may not be as they were decoded."""
+        groups, checksum = self.groups, codec.checksum
+        for (dtype, shape), checksums in self.alike.items():
+            for position, expected in checksums.items():
+                array = groups[position][0]
+                is_alike = array.dtype is dtype and array.shape == shape and array.flags.carray
+                if not (is_alike and checksum(array.tobytes()) == expected):
+                    yield position
+
+    def without(self, positions: set[int]) -> "Simple":
+        alike = {
+            form: {at: known for at, known in checksums.items() if at not in positions}
+            for form, checksums in self.alike.items()
+        }
+        return Simple(self.groups, alike)
 
 
 class Versions:
@@ -114,6 +147,30 @@ class Versions:
             view = memoryview(data)
             return [sheaves.StoredSheaf(view, lambda at, size: view[at:][:size], AssertionError())]
         return [marshal.loads(data[1:])] if data[0] == _ATOM else Loaded(version, key, data)
+
+    def borrow_simple(self, versions: Sequence[int], first: int) -> Simple:
+        """Decode stored versions in bulk, until one is not simple. `first` is the first's position."""
+        positions = dict(zip(versions, itertools.count(first)))
+        groups, alike = simple = Simple({}, {})
+        atoms: dict[int, bytes] = {}
+        head, size = b"", -1  # Of the last array.
+        stored = (v for v in positions if v > 0 and v not in self._live and v not in self._local)
+        for version, data in self._inputs.read_modest(stored):
+            if len(data) != size or not data.startswith(head):
+                if data.startswith(codec.ATOM_FORM):
+                    atoms[positions[version]] = data[1:]
+                    continue
+                if not data.startswith(codec.ARRAY_FORM):
+                    break
+                dtype, shape = form = codec.array_head(data)
+                checksums, size = alike.setdefault(form, {}), len(data)
+                head = data[: size - dtype.itemsize * math.prod(shape)]
+            position, items = positions[version], data[len(head) :]
+            groups[position] = [np.ndarray(shape, dtype, items).copy()]
+            checksums[position] = codec.checksum(items)
+        values = marshal.loads(nodes.marshalled_list(list(atoms.values())))
+        groups.update(zip(atoms, ([value] for value in values), strict=True))
+        return simple
 
     def encode_live(self, version: int, group: list[Any]) -> None:
         """Have a version that was handed on to the running call decoded after all."""

@@ -17,7 +17,7 @@ import typing
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from tessel.client.future import Future, unwrap
+from tessel.client.future import Future, pending_version, unwrap
 from tessel.cpython import native
 from tessel.usercode.classes import is_users_class
 from tessel.usercode.declared.reads import FieldUses, field_uses
@@ -157,7 +157,8 @@ class _Walk:
                     unvisited.append((item, inner))
             if not kinds and (type(value) is dict or type(value) in _CONTAINERS):
                 items = value.values() if type(value) is dict else value
-                if not ATOMS.issuperset(map(type, items)):
+                is_bare = not classes and all(map(pending_version, items))
+                if not (is_bare or ATOMS.issuperset(map(type, items))):
                     unvisited += [(item, classes) for item in reversed(items)]
 
     def _may_use(self, holder: object, name: str) -> bool:
