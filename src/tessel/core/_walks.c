@@ -1,7 +1,7 @@
 /* The loops over the graph's columns that every call pays for. `_walks.pyi` says what each does.
  *
  * They decide nothing that is rare, such as what a failure means: they return it to the caller.
- * A row that is out of bounds sets IndexError and reads as 0, which ends any chain of edges.
+ * A row that is out of bounds reads as 0, which ends any chain of edges.
  */
 #include "_columns.h"
 
@@ -28,18 +28,6 @@ typedef struct {
 
 static PyObject *column_type;
 
-static inline void *cell(Column *column, int64_t row, size_t size) {
-    static int64_t nowhere;
-    if ((uint64_t)row < (uint64_t)column->count) {
-        return (char *)column->cells + row * size;
-    }
-    if (!PyErr_Occurred()) {
-        PyErr_SetString(PyExc_IndexError, "row out of bounds");
-    }
-    nowhere = 0;
-    return &nowhere;
-}
-
 #define INT(column, row) (*(int32_t *)cell(self->column, row, 4))
 #define LONG(column, row) (*(int64_t *)cell(self->column, row, 8))
 #define STATE(task) (*(uint8_t *)cell(self->state, task, 1))
@@ -49,18 +37,6 @@ static inline void *cell(Column *column, int64_t row, size_t size) {
     for (int32_t version = INT(ticket, task), end = INT(ticket, task + 1); version < end; version++)
 #define EACH_READ(edge, version) \
     for (int32_t edge = INT(last_edge, version); edge; edge = INT(previous, edge))
-#define EACH_ITEM(at, list) \
-    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(list) && !PyErr_Occurred(); at++)
-
-static int32_t number_of(PyObject *item) {
-    long number = PyLong_AsLong(item);
-    if (number != (int32_t)number) {
-        PyErr_Format(PyExc_OverflowError, "%R does not fit a column of type i", item);
-    }
-    return number;
-}
-
-#define ITEM(list, at) number_of(PyList_GET_ITEM(list, at))
 
 /* Add a number to a list or a set. */
 static void add(PyObject *to, long number) {
@@ -76,23 +52,6 @@ static int has(PyObject *container, long number) {
     int found = item && PySequence_Contains(container, item) > 0;
     Py_XDECREF(item);
     return found;
-}
-
-/* Return the result, unless anything has gone wrong on the way. */
-static PyObject *checked(PyObject *result) {
-    if (PyErr_Occurred()) {
-        Py_CLEAR(result);
-    }
-    return result;
-}
-
-static int is_list(PyObject *given) {
-    return PyList_Check(given) || PyErr_Format(PyExc_TypeError, "expected a list") != NULL;
-}
-
-static int is_row(PyObject *given, Py_ssize_t size) {
-    int fits = PyTuple_Check(given) && PyTuple_GET_SIZE(given) == size;
-    return fits || PyErr_Format(PyExc_TypeError, "expected a tuple of %zd", size) != NULL;
 }
 
 static PyObject *write_calls(Walks *self, PyObject *args) {

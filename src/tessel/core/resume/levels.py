@@ -46,8 +46,9 @@ class Levels:
 
     def settle(self, choice: str) -> str:
         """Do as the user chose, or stop and ask. Return what to tell them."""
-        count = self._illegible or self._records.count_valid()
-        if self._level >= ANSWER_LEVEL or not count:
+        if self._level >= ANSWER_LEVEL:
+            return ""
+        if not (count := self._illegible or self._records.count_valid()):
             return ""
         if choice != REDO and (self._illegible or choice != TAKE):
             raise Halt(self._question(count))
