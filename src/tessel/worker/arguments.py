@@ -365,7 +365,7 @@ class Arguments(Decoder):
         self._groups |= self._simple.groups
 
     def _run_of_simple(self, items: Any) -> list[Any] | None:
-        """Return the values of nodes that name simple inputs in a row, as a list of results does."""
+        """Return the values of nodes that name simple inputs in a row, as a list of results."""
         if type(items) is not list or not items or type(items[0]) is not tuple:
             return None
         positions = range(first := items[0][1], first + len(items)) if items[0][0] == INPUT else ()

@@ -149,7 +149,7 @@ class Versions:
         return [marshal.loads(data[1:])] if data[0] == _ATOM else Loaded(version, key, data)
 
     def borrow_simple(self, versions: Sequence[int], first: int) -> Simple:
-        """Decode stored versions in bulk, until one is not simple. `first` is the first's position."""
+        """Decode stored versions in bulk, until one is not simple. Positions start at `first`."""
         positions = dict(zip(versions, itertools.count(first)))
         groups, alike = simple = Simple({}, {})
         atoms: dict[int, bytes] = {}

@@ -15,7 +15,7 @@ def store(
     """
 
 def count_holders(extent: Column, end: int, references: Column, freed: int, /) -> None:
-    """Give an extent a reference for each row of results. Clear the rows of those that are freed."""
+    """Give an extent a reference for each row of results. Clear the rows of freed ones."""
 
 def follow_their_inputs(
     records: list[int],
@@ -26,4 +26,4 @@ def follow_their_inputs(
     constant: Column,
     /,
 ) -> bool:
-    """Whether each is of no earlier a batch than the records behind its inputs, but for constants."""
+    """Whether none is of an earlier batch than a record behind its inputs, but for constants."""
