@@ -35,6 +35,10 @@ SOUND = """
         return picked[0] is values[70], np.shares_memory(picked[1], values[5])
 
     @task
+    def same(values):
+        return values if values else None
+
+    @task
     def undo(values):
         values[3].flags.writeable = False
         values[3].flags.writeable = True
@@ -52,7 +56,9 @@ SOUND = """
     print(sync(are_one(fields, picked)))
     add(total := field(-1), fields)
     print(sync(total))
+    returned = same(fields)
     picked, fields = sync(picked), sync(fields)
+    print(sync(returned) is fields)
     print(picked[0] is fields[70], np.shares_memory(picked[1], fields[5]))
 """
 

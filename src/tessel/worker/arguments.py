@@ -150,8 +150,9 @@ class Arguments(Decoder):
         if own and self.flat == len(own):
             self._before = marshal.dumps(own, MARSHAL_VERSION)
         elif own:
-            watched = self._values(), self._foreign(), self.mapped, own
-            self._snapshot = Snapshot(*watched, borrowed=len(self.borrowed))
+            # No variable here may refer to the values, since their references are counted below.
+            count = len(self.borrowed)
+            self._snapshot = Snapshot(self._values(), self._foreign(), self.mapped, own, count)
             self._unsettled = forms.unsettled(self.objects, self._own)
             own += arrays.bases(own)
         own += self.wrappers
