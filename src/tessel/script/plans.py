@@ -91,17 +91,35 @@ class Planner:
             output.end_call(True)
 
         steps = _plans.Plan(
-            acquire=self._lock.acquire, release=self._lock.release, link=self._link,
-            site=site.number, recall=paths and paths.recall, is_calm=is_calm, nearest=nearest,
+            acquire=self._lock.acquire,
+            link=self._link,
+            site=site.number,
+            recall=paths.recall if paths else None,
+            is_calm=is_calm,
+            nearest=nearest,
             unguarded=self._sites.catchers.unguarded,
-            is_as_before=widening and widening.is_as_before, freeze=self._homes.freeze,
-            calls_per_freeze=CALLS_PER_FREEZE, last_calls=history.last_calls,
-            counts=history.counts, describe=paths and paths.describe_if_plain, no_files=NO_FILES,
-            before_first=before_first, before_second=before_second, is_ready=is_ready, hooks=hooks,
-            marks_for_call=marks_for_call, send=send, rename=rename, reader=reader,
-            misses=(Replan, UnusualPaths, CannotTravel), make_future=make_future, end=end,
-            clock=perf_counter, planner=self,
-        )  # fmt: skip
+            is_as_before=widening.is_as_before if widening else None,
+            freeze=self._homes.freeze,
+            calls_per_freeze=CALLS_PER_FREEZE,
+            last_calls=history.last_calls,
+            counts=history.counts,
+            describe=paths.describe_if_plain if paths else None,
+            no_files=NO_FILES,
+            before_first=before_first,
+            before_second=before_second,
+            is_ready=is_ready,
+            hooks=hooks,
+            marks_for_call=marks_for_call,
+            send=send,
+            rename=rename,
+            misses=(Replan, UnusualPaths, CannotTravel),
+            reader=reader,
+            make_future=make_future,
+            end=end,
+            clock=perf_counter,
+            planner=self,
+            release=self._lock.release,
+        )
 
         @handlers.step  # It knows a step by its frame.
         def follow(args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType) -> Any:
