@@ -35,6 +35,7 @@ class Case:
     slow: int = 0
     fault_at: float = 0.0  #: Seconds, or if under 1, a part of the time with no fault.
     deaths: int = 0  #: Their disks go too. With none, the fault kills the script and its master.
+    again_at: float = 0.0  #: Seconds, for the same fault a second time.
     are_replaced: bool = False
     script: str = "study.py"
 
@@ -45,6 +46,9 @@ CASES = {
     "slow-steps": Case("64 10 2 0.3", slow=1),
     "slow-tours": Case("256 10 2 0.3", slots=16, slow=1),
     "quarter": Case("256 12 2 0.5 files", nodes=16, fault_at=50, deaths=4, are_replaced=True),
+    "drain": Case(
+        "512 6 6 0.5 files", slots=32, fault_at=10, again_at=84, deaths=1, are_replaced=True
+    ),
     "script": Case("32 1 30 0", fault_at=24),
     "late": Case("32 30 30", fault_at=0.8, deaths=1, script="long_wave.py"),
     "late-saved": Case("32 30 30 saves", fault_at=0.8, deaths=1, script="long_wave.py"),
@@ -59,6 +63,7 @@ class Rig:
         self._env = os.environ | {"TESSEL_HOME": str(top / "home"), "OMP_NUM_THREADS": "1"}
         self._numbers, self._nodes = itertools.count(), dict[str, Process]()
         self._all: list[Process] = []
+        self._timers: list[threading.Timer] = []
         (top / "work").mkdir()
 
     def start(self) -> None:
@@ -85,7 +90,12 @@ class Rig:
                     least = max(work / case.nodes / case.slots, longest)
                     if case.fault_at:
                         seconds = case.fault_at * (least if case.fault_at < 1 else 1)
-                        threading.Timer(seconds, self._strike, [script]).start()
+                        self._timers = [
+                            threading.Timer(each, self._strike, [script])
+                            for each in filter(None, (seconds, case.again_at))
+                        ]
+                        for timer in self._timers:
+                            timer.start()
                 elif line.startswith("stop"):
                     wall = time.monotonic() - began
                 elif not line.startswith("start"):
@@ -96,6 +106,8 @@ class Rig:
         return f"{wall:.1f} s; {least:.1f} s with no fault or overhead"
 
     def stop(self) -> None:
+        for timer in self._timers:
+            timer.cancel()
         for process in self._all:
             process.kill()
             process.wait()
