@@ -102,8 +102,8 @@ class Lanes:
             self._places[version] = len(self._extents), 0, len(data), checksum(data)
             self._extents.append((str(folder / str(version)), 0))
 
-    def first(self):
-        assert not self._run(Call(0, 3, 1, b"", [1, 2]), Lane([], [], {4: [1]}, []))
+    def first(self, lanes=2):
+        assert not self._run(Call(0, 3, 1, b"", [1, 2]), Lane([], [], {4: [1]}, [], lanes))
 
     def second(self):
         return self._run(Call(0, 5, 1, b"", [4, 2]), Lane([4], [0], {}, []))[0]
@@ -161,6 +161,18 @@ def test_the_last_few_items_get_the_bits_of_the_wholes_tail(dtype, rest, tmp_pat
     recorder.replay(total, lanes.log, lanes.log)
     assert lanes.second() == b"".join(codec.encode([total]))
     assert last.tobytes() == total[2 * slabs.GRAIN :].tobytes()
+
+
+@pytest.mark.parametrize(("count", "widths"), [(2, {3}), (40, {2}), (500, {1})])
+@pytest.mark.parametrize(("dtypes", "rest"), [("dd", 1), ("fd", 4097), ("FF", 3), ("BB", 8191)])
+def test_more_lanes_get_narrower_slabs_with_the_same_bits(count, widths, dtypes, rest, tmp_path):
+    shape = (100 * slabs.GRAIN + rest,)
+    total, x = awkward(dtypes[0], 0, shape), awkward(dtypes[1], 1, shape)
+    lanes = Lanes(tmp_path, total, lambda handle: scale_and_clip(handle, x))
+    lanes.first(count)
+    recorder.replay(total, lanes.log, lanes.log)
+    sizes = {len(feed.data) // total.itemsize // slabs.GRAIN for feed in lanes.feeds[:-1]}
+    assert sizes == widths and lanes.second() == b"".join(codec.encode([total]))
 
 
 def underflow(total):

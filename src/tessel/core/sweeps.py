@@ -101,7 +101,7 @@ class Sweeps:
         whole = self._describe(stretch := sorted(lane_of))
         self._reserve.prepare(whole)
         plans, unstored = [self._describe(tasks) for tasks, _ in lanes], set(whole.body.unstored)
-        ties = [Lane([], [], {}, []) for _ in lanes]
+        ties = [Lane([], [], {}, [], len(lanes)) for _ in lanes]
         for task, link in pairwise(stretch):
             if lane_of[task] != lane_of[link]:
                 total = graph.tasks.ticket[task] + 1

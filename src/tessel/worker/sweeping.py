@@ -24,8 +24,9 @@ from tessel.values.recorder import Log
 from tessel.values.slabs import GRAIN
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 
-_SLAB_BYTES = 256 * 1024  # Two fit in a core's own cache.
-_LEAST_SLABS = 16  # Among several lanes. The fewer there are, the longer each lane waits.
+_SLAB_BYTES = 448 * 1024  # Two fit in a core's own cache.
+_LEAST_SLABS = 32  # Among several lanes, and one for each. With fewer, lanes would wait.
+_AHEAD_BYTES = 256 * 1024
 _INDEX_BYTES, _LABEL_BYTES = 8192, 1024
 
 #: Some of an array's items, flat; the number of the first; and the array's shape.
@@ -114,7 +115,8 @@ class Sweep:
         whole = codec.decode_array(data)
         if not (whole.size and whole.ndim):
             raise NotPlain
-        size = min(_SLAB_BYTES, whole.nbytes // _LEAST_SLABS) if self._body.lane else _SLAB_BYTES
+        count = max(_LEAST_SLABS, self._lane.lanes) if self._body.lane else 1
+        size = min(_SLAB_BYTES, whole.nbytes // count)
         width = GRAIN * max(1, size // whole.itemsize // GRAIN)
         starts = range(0, max(1, whole.size - GRAIN + 1), width)  # The last takes in a short rest.
         for start, stop in pairwise([*starts, whole.size]):
@@ -173,14 +175,19 @@ class Sweep:
         if size > len(self._buffer):
             self._buffer = private_copy(bytes(size))
         view = self._buffer[:size]
-        with contextlib.suppress(OSError):
+        try:
             if os.preadv(file, [view], offset + at) == size:
                 return view
+        except OSError as error:
+            raise CorruptInput(extent) from error
         raise CorruptInput(extent)
 
 
 def _read_ahead(file: int, offset: int, size: int) -> None:
     """So every lane's disk works before the first slab has come. The kernel caps one request."""
+    with contextlib.suppress(OSError):  # A log whose middle is in memory is taken to be all there.
+        if os.preadv(file, [bytearray(1)], offset + size // 2, os.RWF_NOWAIT):
+            return
     with contextlib.suppress(OSError):
-        for at in range(offset, offset + size, _SLAB_BYTES):
-            os.posix_fadvise(file, at, _SLAB_BYTES, os.POSIX_FADV_WILLNEED)
+        for at in range(offset, offset + size, _AHEAD_BYTES):
+            os.posix_fadvise(file, at, _AHEAD_BYTES, os.POSIX_FADV_WILLNEED)
