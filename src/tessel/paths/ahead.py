@@ -152,7 +152,7 @@ class Ahead:
         self._cell_has_calls = True
         if self._tidying:
             self._note_tidying([], "")
-        if self._has_marks:
+        if origin.has_script or self._has_marks:
             self._marked = ticket
             self._run.mark(2 * ticket)
 

@@ -12,6 +12,7 @@ import sys
 from collections import deque
 from collections.abc import Callable, Iterator, KeysView, ValuesView
 from glob import has_magic
+from itertools import starmap
 from os import lstat
 from pathlib import Path, PosixPath, PurePath
 from stat import S_ISDIR, S_ISLNK, S_ISREG
@@ -118,10 +119,10 @@ def _after(entry: Entry, mode: int) -> int:
     return mode | READ if is_unsure else mode
 
 
-def _digit(mode: int, state: int) -> bytes:
+def _digit(mode: int, state: int) -> int:
     """Say what is at a written path, for the part of a description that no fingerprint includes."""
     is_occupied = mode & (OCCUPIED | READ | DIRECTORY | BY_SCRIPT) == OCCUPIED
-    return b"%x" % (bool(mode & REPLACES) + 2 * is_occupied + state)
+    return bool(mode & REPLACES) + 2 * is_occupied + state
 
 
 def _side(spelling: str, name: Name, side: str, mode: int) -> object:
@@ -189,45 +190,58 @@ class Describer:
         self._inputs, self._writes, self._linked, self._directory = [], [], [], ""
         arguments, self._matched, self._sides, self.is_repeatable = [], [], [], True
         self._times, self._inner = [], []
-        self._names.is_current()
+        needs_directory = True
         if self._grounds.bare:
             self._grounds.clear()
         for key, mode in paths:
             value = args[key] if type(key) is int else kwargs[key]
+            if needs_directory and type(value) is not ScratchPath:
+                needs_directory = False
+                self._names.is_current()
             arguments.append(self._argument(mode, value))
         if self._matched:
-            found = dict(self._matched)
-            arguments += [self._path(mode, STR, each, None) for each, mode in found.items()]
+            for each, mode in dict(self._matched).items():
+                arguments.append(self._path(mode, STR, each, None))
         if self._linked:
             arguments += self._linked_files()
             self.is_repeatable = False
         arguments += self._sides
-        if any(mode & LINKED for _, mode in self._writes):
+        count, has_links, self.writes = len(self._writes), False, []
+        for name, mode in self._writes:
+            self.writes.append((count - len(self.writes), name, mode))
+            has_links |= bool(mode & LINKED)
+        if has_links:
             arguments += self._twins(list(paths_in(arguments)))
-        count, replacing = len(self._writes), b""
-        self.writes = (
-            [(count - at, *write) for at, write in enumerate(self._writes)] if count else []
-        )
         if count > 1:  # A folder goes before the paths inside it.
             self.writes.sort(key=lambda write: len(write[1].real))
-        description = dumps((self._disk.umask, self._directory, arguments))
+        description, replacing = dumps((self._disk.umask, self._directory, arguments)), b""
         if count:
-            digits = [_digit(mode, self._state(name, mode)) for name, mode in self._writes]
-            description += (replacing := REPLACING % b"".join(digits))
-            if occupied := [at for at, digit in enumerate(digits) if int(digit, 16) & 2]:
-                sizes = b"".join(self._old_size(*self._writes[at]) for at in occupied)
+            digits, occupied = bytearray(), []
+            for name, mode in self._writes:
+                digits += b"%x" % (digit := _digit(mode, self._state(name, mode)))
+                if digit & 2:
+                    occupied.append((name, mode))
+            description += (replacing := REPLACING % digits)
+            if occupied:
+                sizes = b"".join(starmap(self._old_size, occupied))
                 description += OLD_SIZES % (len(description), sizes)
-        if count or self._inner:
-            folders = [(at, self._new_folders(*write)) for at, write in enumerate(self._writes)]
-            folders += ((count + at, (depth, 0)) for at, depth in self._inner)
-            if rows := [b" %d:%d:%d" % (at, *counts) for at, counts in folders if counts]:
-                description += FOLDERS % (len(description), b"".join(rows))
+        if (count or self._inner) and (rows := self._folder_rows()):
+            description += FOLDERS % (len(description), rows)
         if self._times:
             description += TIMES % (len(description), b"".join(self._times))
         if replacing and (grounds := self._grounds).bare and not grounds.is_plain:
             bare = dumps((self._disk.umask, self._directory, grounds.strip(arguments)))
             description = grounds.attach(description, bare + replacing, self._inputs)
         return description, self._inputs, count
+
+    def _folder_rows(self) -> bytes:
+        rows = []
+        for at, (name, mode) in enumerate(self._writes):
+            if counts := self._new_folders(name, mode):
+                rows.append(b" %d:%d:%d" % (at, *counts))
+        for at, depth in self._inner:
+            rows.append(b" %d:%d:0" % (len(self._writes) + at, depth))
+        return b"".join(rows)
 
     def _note_times(self, path: str, mode: int, entry: Entry | None = None) -> None:
         """The call's next input is what an entry has at a path, or else what the disk has."""
@@ -243,7 +257,7 @@ class Describer:
     def _new_folders(self, name: Name, mode: int) -> tuple[int, int] | None:
         """Return how many folders above an output hold nothing pending, and how many are new."""
         known, below = self._lacking, self._below
-        if count := self._covered_folders(name, mode):
+        if mode & READ and (count := self._covered_folders(name, mode)):
             return count, 0
         if not (mode & NO_FOLDER or known) or mode & BY_SCRIPT:
             return None

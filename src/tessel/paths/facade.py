@@ -10,7 +10,6 @@ from pathlib import Path, PosixPath
 from typing import Any, NamedTuple
 
 from tessel.client.link import JobStopped, Link
-from tessel.intercept import observer
 from tessel.paths import change_times, databases, deeds, grounds, hooks, spent
 from tessel.paths.ahead import Ahead
 from tessel.paths.dates import Dates
@@ -48,6 +47,7 @@ from tessel.trees import tree
 from tessel.undo.choices import named
 from tessel.usercode.sites import Sites
 from tessel.values import origin
+from tessel.values._audit import count_own_looks
 from tessel.values._guard import Guard
 from tessel.values.errors import blame
 from tessel.values.uses import path_of
@@ -175,10 +175,10 @@ class Files:
             if not self._checked or self._scratch.ended:
                 self._catch_up()
             try:  # Not `unwatched`: a generator of paths runs the user's code.
-                observer.own_looks(1)
+                count_own_looks(1)
                 return self._describer.describe(paths, args, kwargs)
             finally:
-                observer.own_looks(-1)
+                count_own_looks(-1)
 
     def describer(self, paths: Paths) -> SitesPaths:
         """Return what does as `describe`, for a site whose paths may recur."""

@@ -58,6 +58,11 @@ static PyObject *leave(PyObject *module, PyObject *ignored) {
     Py_RETURN_NONE;
 }
 
+static PyObject *count_own_looks(PyObject *module, PyObject *change) {
+    on_step(PyLong_AsLong(change));
+    Py_RETURN_NONE;
+}
+
 static PyObject *depth_of(PyObject *module, PyObject *ignored) { return PyLong_FromLong(depth); }
 
 static PyObject *tell_steps(PyObject *module, PyObject *address) {
@@ -69,6 +74,7 @@ static PyMethodDef functions[] = {
     {"want", want, METH_O},
     {"enter", enter, METH_VARARGS},
     {"leave", leave, METH_VARARGS},
+    {"count_own_looks", count_own_looks, METH_O},
     {"depth_of", depth_of, METH_O},
     {"tell_steps", tell_steps, METH_O},
     {NULL},

@@ -12,3 +12,6 @@ def depth_of(ignored: object, /) -> int:
 
 def tell_steps(address: int, /) -> None:
     """Have those two call a C function with 1 and -1. This comes first."""
+
+def count_own_looks(change: int, /) -> None:
+    """Call the function that `tell_steps` was given, with no change to the depth."""
