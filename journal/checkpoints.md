@@ -33,6 +33,13 @@ The rule for users is the same result from either start. A task that keeps to it
 But most models print a heading and a line a year, and without the earlier text those years would be missing. So nothing is added if the new text begins with all of the old.
 Otherwise the old comes first, and the new loses the opening lines that repeat, but for those that each step begins with. Steps whose lines are all equal cannot be told apart
 from a task that prints everything again. Noting when the task first looks at a restored file would not settle that either: a heading may come after the look.
+What settles most such cases is whether the new attempt has changed a file by its first `checkpoint()`. One that goes through its done steps again has not, unless it rewrites a file at each start.
+
+## Hidden state
+
+A lost attempt may be the only one to use a cache, a compiled model or a global generator, as when it draws initial conditions. Its files then rest on state that nothing checked.
+Refusing checkpoints after any such use would have cost them to every task with a cached loader. So the index names the holders, with what earlier calls had left in them on that worker,
+and the next attempt starts from that and reports them as used. A draw from the script's stream gets no checkpoint, since the call has to run in the script.
 
 ## Storing it
 

@@ -135,21 +135,11 @@ def test_a_resume_takes_it_only_if_the_task_would_read_the_same(study, change, f
     assert starts(actual) == [first]
 
 
-@pytest.mark.parametrize(
-    ("change", "read"),
-    [
-        ("write('undeclared', 100)", "number_in('undeclared')"),
-        ("os.environ['FACTOR'] = '7'", "os.environ.get('FACTOR', 1)"),
-        ("os.environ['FACTOR'] = '7'", "subprocess.getoutput('echo ${FACTOR:-1}')"),
-    ],
-    ids=["file", "variable", "variable of a program"],
-)
-def test_what_was_read_before_the_checkpoint_is_checked_as_the_call_retires(
-    study, own_cluster, change, read
-):
+def lose_reader(study, runner, change, read, prelude=""):
     """The second attempt never reads what the earlier task has yet to change."""
     expected = study.write(
-        EARLIER.replace('write("undeclared", 100)', change)
+        prelude
+        + EARLIER.replace('write("undeclared", 100)', change)
         + f"""
 @task
 def model():
@@ -162,15 +152,87 @@ def model():
 print(sync(model()))
 """
     )
-    with study.start(own_cluster.runner) as running:
+    with study.start(runner) as running:
         study.await_stall(running, "earlier")
         study.kill_worker(running)
         study.await_stall(running, "end")
         study.let_go("end")
         study.let_go("earlier")
-        actual = running.finish()
+        return expected, running.finish()
+
+
+@pytest.mark.parametrize(
+    ("change", "read"),
+    [
+        ("write('undeclared', 100)", "number_in('undeclared')"),
+        ("os.environ['FACTOR'] = '7'", "os.environ.get('FACTOR', 1)"),
+        ("os.environ['FACTOR'] = '7'", "subprocess.getoutput('echo ${FACTOR:-1}')"),
+    ],
+    ids=["file", "variable", "variable of a program"],
+)
+def test_what_was_read_before_the_checkpoint_is_checked_as_the_call_retires(
+    study, own_cluster, change, read
+):
+    expected, actual = lose_reader(study, own_cluster.runner, change, read)
     assert_same(expected, actual)
     assert starts(actual) == [0, 3, 0]
+
+
+HIDDEN = """
+import ctypes, functools, random
+@functools.cache
+def settings():
+    return {"factor": 1}
+def library():
+    return ctypes.CDLL(os.path.abspath("../state.so"))
+def by_name(name):
+    return getattr(random, name)
+"""
+
+
+def test_so_is_a_cache(study, own_cluster):
+    change, read = "settings()['factor'] = 7", "settings()['factor']"
+    expected, actual = lose_reader(study, own_cluster.runner, change, read, HIDDEN)
+    assert_same(expected, actual)
+    assert starts(actual)[:3] == [0, 3, 0]
+
+
+def test_so_is_a_compiled_library(study, own_cluster):
+    source = b"static int factor = 1; int scale(int n) { return factor *= n; }"
+    words = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", study.folder.parent / "state.so"]
+    subprocess.run(words, input=source, check=True)
+    expected = study.write(
+        HIDDEN
+        + """
+@task
+def earlier():
+    return library().scale(7)
+@task
+def model():
+    if not os.path.exists("year"):
+        write("total", library().scale(1))
+    for year in years(number_in("year")):
+        write("year", year + 1)
+    return number_in("total")
+earlier()
+print(sync(model()))
+"""
+    )
+    with study.start(own_cluster.runner) as running:
+        study.kill_worker(running)
+        actual = running.finish()
+    assert_same(expected, actual)
+    assert starts(actual)[:2] == [0, 3]
+
+
+@pytest.mark.parametrize(
+    ("seed", "change"), [("random.seed(1)", "pass"), ("", "by_name('se' + 'ed')(1)")]
+)
+def test_so_is_a_draw_from_a_shared_stream(study, own_cluster, seed, change):
+    read = "by_name('getrand' + 'bits')(60)"
+    _, actual = lose_reader(study, own_cluster.runner, change, read, HIDDEN + seed)
+    assert (actual.status, actual.stdout) == (1, ""), str(actual)
+    assert "the global generator of random" in actual.stderr
 
 
 def test_an_input_that_is_made_again_otherwise_voids_it(study, own_cluster):

@@ -59,7 +59,7 @@ class Carried:
     def after_task(self, code: bytes, has_caches: bool) -> tuple[set[str], State]:
         """Return the holders that the task has used, and their state."""
         seconds, self._began = time.monotonic() - self._began if self._began else 0.0, 0.0
-        self.ran = [library.name for library in compiled.followed() if _has_run(library)]
+        self.ran = [library.name for library in ran_so_far()]
         followed = (library for library in compiled.LIBRARIES if library.is_followed)
         used = [each for each in followed if each.name in self.ran or self._is_named(each, code)]
         holders = set[str]().union(*(library.holders for library in used))
@@ -99,6 +99,11 @@ class Carried:
         if (key := (id(code), library)) not in self._names:
             self._names[key] = any(_has_word(code, name.encode()) for name in library.functions)
         return self._names[key]
+
+
+def ran_so_far() -> list[compiled.Loaded]:
+    """Return the libraries whose code the running task has run."""
+    return list(filter(_has_run, compiled.followed()))
 
 
 def _mark() -> None:

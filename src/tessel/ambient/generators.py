@@ -54,6 +54,11 @@ class GlobalGenerator:
         """Whether the stream is repeatable now."""
         return self.name in seeded
 
+    @property
+    def has_drawn(self) -> bool:
+        """Whether there has been a draw since `mark`, before any seeding."""
+        return self.drew_first or (not self.reseeded and self.moved())
+
     def mark(self) -> None:
         self._marked[:] = self._state
         self.reseeded = self.drew_first = False
@@ -85,7 +90,7 @@ class GlobalGenerator:
     def before_seeding(self) -> None:
         if len(self._in_trial) == 1:
             self._in_trial.append(bytes(self._state))
-        self.drew_first |= not self.reseeded and self.moved()
+        self.drew_first = self.has_drawn
         self.reseeded = True
 
     def watch(self, module: ModuleType, *names: str) -> None:

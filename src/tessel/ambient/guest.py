@@ -251,6 +251,21 @@ class Guest:
         count, own = state.count_changes(), changed()
         return after
 
+    def draws_so_far(self) -> list[str] | None:
+        """In a task: the places of the global generators that it has drawn from unseeded.
+
+        Return None if one of those is the script's stream, which no task can go on with.
+        """
+        drawn = [each for each in GENERATORS if each.has_drawn]
+        names = {each.name + suffix for each in drawn for suffix in ("", generators.EARLY)}
+        has_moved = any(pickle.dumps(stream) != before for _, stream, before in self._streams)
+        is_scripts = has_moved or not names.isdisjoint(self._script_seeded)
+        return None if is_scripts else [each.place for each in drawn]
+
+    def tell_draws(self, places: list[str]) -> None:
+        for place in places:
+            hooks.tell("saw", place, "")
+
     def _check_generators(self) -> None:
         for kept, *uses in seedings.take_uses():
             facts = kept.began_seeded, kept.is_followed, kept.is_hidden
@@ -269,8 +284,8 @@ class Guest:
                     "the task uses the global generator of numpy.random, which the script has"
                     f" replaced, {_ADVICE}"
                 )
-            if generator.drew_first or (moved and not generator.reseeded):
-                hooks.tell("saw", generator.place, "")
+            if generator.has_drawn:
+                self.tell_draws([generator.place])
                 if generator.name + generators.EARLY in self._script_seeded:
                     errors.unfit(
                         f"the task draws from the global generator of {generator.name}, which may"

@@ -1,8 +1,8 @@
 #: Wrong answers
-#: A task starts again from a [checkpoint](compiled-models.md#checkpoints), and all its steps print the very same text. Some of that is
-#: missing from standard output. Files and results are right. Print each step's number.
+#: A task starts again from a [checkpoint](compiled-models.md#checkpoints), rewrites a file, and goes through its done steps again, with
+#: their checkpoints. If all steps print the very same text, some of that is shown twice. Files and results are right. Print each step's number.
 #: Shows: a year is done
-"""The second attempt's lines begin with all of the first's, as if it had printed those again."""
+"""The second attempt has changed a file by its first checkpoint, as if that step were a new one."""
 
 import os
 import signal
@@ -15,9 +15,9 @@ SCRIPT, SAVED = os.getpid(), untracked(os.path.abspath("saved"))
 
 @task
 def model():
-    for year in range(len(list(Path().glob("history.*"))), 4):
+    Path("namelist").write_text("")
+    for year in range(4):
         print("a year is done")
-        Path(f"history.{year}").write_text("")
         checkpoint()
         if year == 1 and not os.path.exists(SAVED):
             os.mkdir(SAVED)

@@ -2,8 +2,9 @@
 
 An attempt that starts from a checkpoint is made to look like one long attempt. It gets the changes
 to the private tree (`files`), the view's notes of what was used (`findings`), what was printed
-(`printed`), and the names of the environment variables that were read. So all that follows a call,
-from its worker's checks to its retirement, is as ever.
+(`printed`), and the names of the environment variables, caches, compiled libraries and global
+generators that were used. So all that follows a call, from its worker's checks to its retirement,
+is as ever.
 
 A checkpoint is used only if the call has the same code, arguments and inputs (its *key*), and would
 find the same in each undeclared file that was read. Otherwise the call starts afresh.
@@ -23,6 +24,7 @@ from types import FrameType
 import xxhash
 from msgspec.structs import replace
 
+from tessel.ambient.guest import Guest
 from tessel.intercept import variables
 from tessel.protocol import offers
 from tessel.protocol.checkpoints import KEPT, Save, Unsaved
@@ -30,6 +32,7 @@ from tessel.protocol.framing import Message
 from tessel.protocol.work import Body, Call, Kind, Part
 from tessel.store.parts import make_part, remove_files
 from tessel.trees import sights
+from tessel.trees.tree import Item
 from tessel.values import errors, hooks, origin, variants
 from tessel.values.uses import encode
 from tessel.worker import output
@@ -38,10 +41,12 @@ from tessel.worker.checkpoints.files import Refusal
 from tessel.worker.checkpoints.printed import Printed
 from tessel.worker.files.sandbox import Sandbox
 from tessel.worker.nested.entrances import Entrance
+from tessel.worker.residue import Residue
 from tessel.worker.storage import Inputs, NodeFault
 
 #: An index ends with this. It holds the view's flags, so a change to those needs a new one too.
-STAMP = b"checkpoint.2"
+STAMP = b"checkpoint.3"
+_WITHOUT_STATE = b"checkpoint.2"  # It has no word on caches, libraries and generators.
 #: Beyond its first few checkpoints, a worker spends this part of its time on them, and so many
 #: seconds in a burst. It skips the others.
 _FIRST_FEW, _SHARE, _BURST_SECONDS = 4, 0.1, 3.0
@@ -59,6 +64,8 @@ class _Progress:
     call: Call
     printed: Printed = field(default_factory=Printed)
     stock: files.Stock = field(default_factory=files.Stock)
+    restored: set[Item] = field(default_factory=set)  # The files that the attempt began with.
+    drawn: list[str] = field(default_factory=list)  # The generators that earlier attempts used.
     has_had_nothing: bool = False  # To store.
 
 
@@ -66,7 +73,13 @@ class Checkpoints:
     """One worker's."""
 
     def __init__(
-        self, folder: Path, sandbox: Sandbox, capture: output.Capture, kinds: Mapping[int, Kind]
+        self,
+        folder: Path,
+        sandbox: Sandbox,
+        capture: output.Capture,
+        kinds: Mapping[int, Kind],
+        guest: Guest,
+        residue: Residue,
     ) -> None:
         self.send: Callable[[Message], None] = lambda message: None
         self.gather: Callable[[], None] = lambda: None  #: The uses of files on other machines.
@@ -77,6 +90,7 @@ class Checkpoints:
         self.progress: _Progress | None = None
         self._folder, self._outbox, self._pid = str(folder), str(folder.parent), os.getpid()
         self._sandbox, self._capture, self._kinds = sandbox, capture, kinds
+        self._guest, self._residue = guest, residue
         self._viewer, self._lock = sights.Viewer(), threading.Lock()
         self._temporaries: tuple[Call | None, set[str]] = None, set()
         self._credit, self._credited_at, self._count = _BURST_SECONDS, time.monotonic(), 0
@@ -97,9 +111,9 @@ class Checkpoints:
         try:
             with self._sandbox.view.table:
                 index = bytes(inputs.whole(*extents[0]))
-                if not index.endswith(STAMP):
+                if not index.endswith((STAMP, _WITHOUT_STATE)):
                     return
-                key, changes, found, printed, read = marshal.loads(index)
+                key, changes, found, printed, read, *state = marshal.loads(index)
                 start = files.Start(self._sandbox)
                 if key != self._key(call) or not files.have_folders(changes, start):
                     return
@@ -107,6 +121,11 @@ class Checkpoints:
                     self.progress = _Progress(call, Printed(*printed), files.Stock(set(places)))
                     files.put_back(changes, start, lambda each: inputs.whole(*places[each]))
                     variables.note_earlier_reads(read)
+                    self.progress.restored = files.survey(start)
+                    if state:
+                        used, self.progress.drawn = state
+                        self._residue.note_earlier_uses(*used)
+                        self._guest.tell_draws(self.progress.drawn)
         except OSError as error:
             raise NodeFault(error) from None
 
@@ -151,7 +170,9 @@ class Checkpoints:
         if not (self.progress and self.progress.call is call):
             self.progress = _Progress(call)
         progress, began = self.progress, time.monotonic()
-        progress.printed.mark(self._capture.so_far)
+        progress.printed.mark(
+            self._capture.so_far, lambda: progress.restored != files.survey(self._start(call))
+        )
         self._credit = min(_BURST_SECONDS, self._credit + _SHARE * (began - self._credited_at))
         self._credited_at = began
         if not all(map(inputs.has, call.inputs)):  # Another attempt could not compare them.
@@ -171,15 +192,14 @@ class Checkpoints:
             sandbox.flush_open_files()
             self.gather()
             printed = progress.printed.to_store(self._capture.so_far())
-            skipped = self._temporaries[1] if self._temporaries[0] is call else set()
-            start = files.Start(sandbox, skipped.copy())
+            state, start = self._state_used(progress), self._start(call)
             changes, stock = files.take(start, began_ns, progress.stock, self._outbox, parts)
             if not any(changes[:2]):
                 self._note_nothing(progress)
             # After the files, so that it has all that those were made from.
             found = findings.take(sandbox, start, self._viewer)
             read = variables.keys_read()
-            index = marshal.dumps((self._key(call), changes, found, printed, read)) + STAMP
+            index = marshal.dumps((self._key(call), changes, found, printed, read, *state)) + STAMP
             parts.insert(0, make_part([index], self._outbox))
             if self.running is not call:  # This is another thread, and the files are being stored.
                 raise Refusal
@@ -198,6 +218,23 @@ class Checkpoints:
         finally:
             os.close(descriptor)
             os.unlink(sign)
+
+    def _start(self, call: Call) -> files.Start:
+        skipped = self._temporaries[1] if self._temporaries[0] is call else set()
+        return files.Start(self._sandbox, skipped.copy())
+
+    def _state_used(
+        self, progress: _Progress
+    ) -> tuple[tuple[set[str], set[str], bytes], list[str]]:
+        """A later attempt may not use that state again, and its files were made from it."""
+        if (drawn := self._guest.draws_so_far()) is None:
+            raise Refusal  # The call will have to run in the script.
+        if (used := self._residue.uses_so_far()) is None:
+            raise Refusal(
+                "it uses a cached value that earlier calls have changed, and that cannot be stored;"
+                " pass that as an argument"
+            )
+        return used, sorted({*drawn, *progress.drawn})
 
     def _note_nothing(self, progress: _Progress) -> None:
         """A loop may well begin with a checkpoint."""

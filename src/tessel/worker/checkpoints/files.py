@@ -111,6 +111,13 @@ class Start:
         return old is not None and old[1:] == new[1:]
 
 
+def survey(start: Start) -> set[Item]:
+    """Return something that changes when the task changes a file."""
+    found = _walk(start).items()
+    own = ((path, status) for path, status in found if path not in start.shared)
+    return {item_of(path, status) for path, status in own if not S_ISDIR(status.st_mode)}
+
+
 def take(
     start: Start, began_ns: int, stock: Stock, folder: str, parts: list[Part]
 ) -> tuple[Changes, Stock]:

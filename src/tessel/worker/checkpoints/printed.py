@@ -3,6 +3,9 @@
 A task that prints the same from either start prints all of the earlier text again, and then nothing
 is added. Most models instead print a heading, and then a line for each step that they take. So the
 earlier text comes first, and the heading is left out of the new.
+
+If all steps print the same lines, the new text may begin with the earlier in either case. The files
+then decide: a task that goes through its done steps again has changed none at its first checkpoint.
 """
 
 from collections.abc import Callable, Iterator
@@ -18,11 +21,13 @@ class Printed:
         self.earlier = earlier or []
         self._first = first  # How many of those came before the call's first checkpoint,
         self._own_first: int | None = None  # and how many of this attempt's before its own.
+        self._has_moved_on = False  # Whether it had changed a file by then.
 
-    def mark(self, so_far: Callable[[], list[Any]]) -> None:
+    def mark(self, so_far: Callable[[], list[Any]], has_changed_files: Callable[[], bool]) -> None:
         """The attempt is asking for a checkpoint."""
         if self._own_first is None:
             self._own_first = len(_shown(_lines(so_far())))
+            self._has_moved_on = bool(self.earlier) and has_changed_files()
 
     def to_store(self, pieces: list[Any]) -> tuple[list[Line], int | None]:
         """Other events than log records are about a process, which no later attempt has."""
@@ -46,10 +51,12 @@ class Printed:
         old, new = list(map(_gist, self.earlier)), list(map(_gist, _shown(lines)))
         common = len(list(takewhile(lambda pair: pair[0] == pair[1], zip(old, new, strict=False))))
         is_last = common == len(old) - 1 < len(new)
-        if common == len(old) or (is_last and new[common].startswith(old[common])):
+        first, own_first = self._first or 0, self._own_first
+        is_new_step = self._has_moved_on and own_first == first and {*old} == {*old[:first]}
+        is_continued = is_last and new[common].startswith(old[common])
+        if is_continued or (common == len(old) and not is_new_step):
             return lines
         # What each step begins with, such as a program's banner, is no part of the heading.
-        first, own_first = self._first or 0, self._own_first
         step = old[first:] or (new[own_first:] if own_first is not None else [])
         common = min(common, first)
         heading = next(at for at in range(common + 1) if old[at:common] == step[: common - at])
