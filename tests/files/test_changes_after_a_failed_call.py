@@ -78,6 +78,17 @@ sys.path.append(os.path.abspath("site-packages"))
 import library
 """
 CASES = {
+    "a-later-calls-error-was-caught": """
+atexit.register(append, "table", "at the exit")
+model(True, "log")
+append("table", "between")
+let_it_fail()
+try:
+    model(True, "later log")
+except FloatingPointError:
+    append("table", "in the handler")
+Path("done").touch()
+""",
     "a-later-task-replaced-the-scripts-file": """
 append("readings", "42")
 model(True, "log")

@@ -296,7 +296,8 @@ class Ahead:
         needless = {each.path for each in ending.unwritten if each.calls.start > ticket}
 
         def stays(place: int, mark: int, path: str) -> bool:
-            if mark < 2 * ending.ticket - 1:
+            # With no call between, a later call's error that was caught has set the same mark.
+            if mark < 2 * ending.ticket - 1 or place <= ending.place:
                 is_kept = any(each.has(place, path) for each in tidyings)
             else:
                 is_kept = path not in needless or place > ending.reopened.get(path, place)

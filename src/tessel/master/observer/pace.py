@@ -27,6 +27,7 @@ class Pace:
         self.underway_seconds = 0.0  #: Slot time so far of the units that are taking long.
         self._master, self._graph = master, master.graph
         self._updated_at, self._task_seconds = master.now, 0.0
+        self._moved_at = master.now  # When a task was last running or done.
         self._helper_kinds: list[int] = []
         self._seen_kinds, self._seen_tasks, self._seen_skips = 0, 1, 0
         self._helpers = self._skipped_helpers = 0
@@ -96,7 +97,9 @@ class Pace:
         period, tasks, occupied, in_functions = self._recent
         self.rate = max(0.0, tasks / period) if period else 0.0
         self.seconds_left, self.chain_share = None, 0.0
-        if self.rate and occupied and left:
+        self._moved_at = now if self.running or newly_done else self._moved_at
+        is_stalled = now - self._moved_at > _MEMORY_SECONDS  # Nothing says for how long.
+        if self.rate and occupied and left and not is_stalled:
             handling = min(max(0.0, occupied - in_functions) / tasks, _MOST_HANDLING_SECONDS)
             work = left * (typical + handling) - min(self.underway_seconds, self.running * typical)
             # Slots that have just filled, as after a task that all others needed, stay full.
