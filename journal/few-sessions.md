@@ -20,3 +20,22 @@ so that rule would often have connected to all. Instead any such trouble *widens
 The cost is that a cluster with one unfit node, or of mixed processors, saves nothing. A resumed job starts wide, since its packs may be anywhere.
 
 A node that was chosen a moment ago is not reported to the heads as out of reach for 10 s. The prototype allowed 3 s, which hundreds of handshakes can outlast, and the grant would then have moved back and forth.
+
+## What an idle session costs
+
+**The problem.** Thirty masters on 490 real nodes took 16 to 21% of a core each, against a target of 15%. All thirty reported the first death, so all had widened, or had been granted most nodes
+in the first seconds. Borrowing widens too. Keeping a job narrow is thus luck, and an idle session has to be cheap.
+
+`python -m bench.tours --nodes 490 --members 1200 --years 6 --seconds 12 --rivals 29 --rivals-at 4` has one job that starts alone, connects to all, and then gets a thirtieth of the slots.
+In mid-run its master took 14% of a core, as the real ones did. A third of that was sending keep-alives, a fifth reading them, and a fifth looking at every host, 10 or 20 times a second.
+
+| Percent of a core, with each change added | In mid-run | Over the job's life |
+| --- | --- | --- |
+| `248c519b` | 13 to 14 | 16.1 |
+| One timer for all connections, on the clock's whole seconds. A master that is allowed 60 s of silence sends every 11 s. Looks at all hosts are spaced by their number | 7 to 8 | 12.3 |
+| Events gather for up to 60 ms where it was 25, and still for no more than a 200th of a unit | 5.5, beside 6.5 without | 10.5 |
+
+These are single runs on a busy machine, and the first row's three changes were not timed apart. The modelled nodes share one clock, so their keep-alives arrive closer together than real ones will.
+A job that stayed narrow took 5.5% where a wide one took 6.5. So hanging up on idle nodes would gain one point, and was not built: a node that leaves sets off repair, notices and new partners.
+
+**No gain.** Letting events gather during the drain too, while tours are under way, left the master of 100 nodes at 56 µs a call.

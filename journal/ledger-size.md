@@ -44,3 +44,18 @@ own disk waits for the rest, which reads four ledgers at once.
 
 **A wrong guess.** The audit found a stale length by looking for the entry just past it. Once that
 entry could be inside a volume, it found nothing. It now looks for any later key.
+
+## With legs
+
+Ledgers were read back from `bench.tours` late in a run, and folded.
+
+| Bytes for a call | Calls in a unit | As appended | In volumes | In columns, with differences | Fingerprints and checksums alone |
+| --- | --- | --- | --- | --- | --- |
+| The main job on 100 nodes | 80 | 56 | **35** | 20 | 16 |
+| One of thirty, with steps of 12 s | 5 | 68 | **42** | 27 | 16 |
+
+Before tours, a step of 10 s or more was a unit of its own, at 68 to 77 B. So legs have about halved the target's ledgers, to 3.1 to 3.8 GB. Against bundles' 41 B they gain little or nothing.
+Of the 35, stored versions take 17, fingerprints 9, and the numbers of tasks and tickets 8.
+
+Columns were only estimated, and not built. They would leave 1.8 to 2.4 GB, which still does not fit below 90% of etcd's default quota with any room to spare. They need a third format of entries,
+and the master's time for each call, which is at its limit.
