@@ -3,6 +3,7 @@
 import ast
 import inspect
 import textwrap
+import types
 
 import pytest
 
@@ -63,6 +64,64 @@ def test_a_guard_reads_attributes_anew():
     assert not guard()
 
 
+class Slotted:
+    __slots__ = ("flag",)
+
+
+def make_owner(kind):
+    if kind == "module":
+        return types.ModuleType("owner")
+    owner = Slotted() if kind == "slots" else type("Owner", (), {})()
+    for number in range({"few": 3, "with a dict": 3, "many": 100}.get(kind, 0)):
+        setattr(owner, f"other{number}", True)
+    if kind == "with a dict":
+        vars(owner)
+    return owner
+
+
+@pytest.mark.parametrize("kind", ["module", "slots", "few", "with a dict", "many"])
+def test_a_guard_finds_an_attribute_that_has_moved(kind):
+    owner, guard = make_owner(kind), Guard()
+    owner.flag = False
+    guard.expect_false(owner, "flag")
+    for number in range(40):
+        assert guard()
+        del owner.flag
+        with pytest.raises(AttributeError):
+            guard()
+        if kind != "slots":
+            setattr(owner, f"new{number}", False)  # It may take the old place.
+        owner.flag = [1]
+        assert not guard()
+        owner.flag.clear()
+
+
+def test_a_guard_sees_a_change_of_class_or_of_dict():
+    owner, guard = make_owner("few"), Guard()
+    owner.flag = False
+    guard.expect_false(owner, "flag")
+    assert guard()
+    type(owner).flag = property(lambda self: True)
+    assert not guard()
+    owner.__class__ = type("Other", (), {})
+    assert guard()
+    owner.__dict__ = {"a": False, "b": False, "c": False, "flag": True}
+    assert not guard()
+
+
+def test_a_guard_finds_an_entry_that_has_moved():
+    table, guard = {"other": 1, "key": (kept := object())}, Guard()
+    guard.keep_entry(table, "key")
+    for number in range(40):
+        del table["key"]
+        table[f"new{number}" if number < 30 else number] = kept
+        assert not guard()
+        table["key"] = object()
+        assert not guard()
+        table["key"] = kept
+        assert guard()
+
+
 def test_guards_that_share_a_look_at_the_directory_each_judge_it(tmp_path, monkeypatch):
     before, after = Guard(), Guard()
     before.expect_directory(directory())
@@ -114,6 +173,10 @@ def step(state: ReadWrite[np.ndarray], settings, history: WriteFile):
 def add(total: Accumulate[np.ndarray], history: ReadFile):
     total += np.fromfile(history)
 
+@task
+def copy(history: ReadFile, kept: WriteFile):
+    np.fromfile(history).tofile(kept)
+
 def hear(frame, event, result):
     if event == "call":
         entered.append(frame.f_code.co_qualname)
@@ -126,6 +189,7 @@ for rate in np.arange(6.0):
         settings["year"] = year
         step(state, settings, "history.bin")
         add(total, "history.bin")
+        copy("history.bin", f"kept{rate}-{year}.bin")
 sys.setprofile(None)
 print(tessel.sync(total), len(sent), hashlib.sha256(repr(sent).encode()).hexdigest())
 print(entered.count("Homes.send"))
@@ -137,10 +201,11 @@ def test_plans_send_the_very_calls_that_the_general_way_does(cluster, tmp_path):
     printed = []
     for way in "general", "planned":
         write_files(tmp_path, {"script.py": f"WAY = {way!r}{SCRIPT}"})
-        (tmp_path / "history.bin").unlink(missing_ok=True)
+        for file in tmp_path.glob("*.bin"):
+            file.unlink()
         outcome = cluster.runner.run(tmp_path)
         assert outcome.status == 0, str(outcome)
         calls, unplanned = outcome.stdout.splitlines()
         assert (int(unplanned) < 75) == (way == "planned"), unplanned
         printed.append(calls)
-    assert printed[0] == printed[1] and int(printed[0].split()[-2]) > 150
+    assert printed[0] == printed[1] and int(printed[0].split()[-2]) > 220

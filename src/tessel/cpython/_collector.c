@@ -1,6 +1,6 @@
-/* Putting off the collector's full passes while a process makes its imports.
+/* Sparing the collector work: on objects that are in no cycle, and while a process makes imports.
  *
- * Python makes one whenever the oldest generation has grown by a quarter. Imports multiply it and
+ * Python makes a full pass whenever the oldest generation has grown by a quarter. Imports multiply it and
  * leave little garbage, so those passes take up to a fifth of their time and find nothing. This
  * changes only the size that Python remembers, which no setting of `gc` shows.
  */
@@ -33,7 +33,15 @@ static PyObject *resume(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+static PyObject *untrack(PyObject *module, PyObject *item) {
+    if (PyObject_GC_IsTracked(item)) {
+        PyObject_GC_UnTrack(item);
+    }
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef functions[] = {
+    {"untrack", untrack, METH_O},
     {"put_off", put_off, METH_NOARGS},
     {"resume", resume, METH_NOARGS},
     {NULL},

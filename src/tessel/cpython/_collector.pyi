@@ -3,3 +3,6 @@ def put_off() -> None:
 
 def resume() -> None:
     """Go on as if a full collection had just found no garbage."""
+
+def untrack(item: object, /) -> None:
+    """Hide an object that can be in no cycle. A script may hold millions, and passes skip them."""

@@ -20,6 +20,7 @@ from pathlib import Path, PosixPath
 from typing import Any
 
 from tessel.client.link import Link
+from tessel.cpython._collector import untrack
 from tessel.paths.disk import Disk
 from tessel.paths.table import Entry, Table
 from tessel.protocol.work import FIRST_SCRATCH_NUMBER, SCRATCH_MARK
@@ -162,6 +163,7 @@ class Scratch:
             paths = list(table.inside(f"{self.root}{number}"))
             if paths or number in self.on_disk:
                 parked = self._parked[number] = {path: table.entries[path] for path in paths}
+                untrack(parked)
                 for path in paths:
                     table.remove(path)
                 if len(parked) == 1 and number not in self.on_disk:

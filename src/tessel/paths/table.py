@@ -9,6 +9,7 @@ below it laid on top.
 from collections.abc import Callable, Iterator, Mapping
 from typing import Generic, TypeVar
 
+from tessel.cpython._collector import untrack
 from tessel.paths.names import parents
 from tessel.paths.operands import GONE, LEAVES_FOLDER
 from tessel.paths.times import DiskTimes
@@ -49,6 +50,7 @@ class Entry:
         self.is_noticed, self.patience = False, 0.0
         #: Once it has been shown: the unusual ones that the old content's files had, by name.
         self.permissions: Mapping[str, int] | None = None
+        untrack(self)
 
 
 class PathTable(Generic[T]):

@@ -73,10 +73,10 @@ static int begin(Plan *self) {
 /* Mark the call's place, and return its files. Return NULL, perhaps with no exception, on a miss. */
 static PyObject *get_ready(Plan *self, PyObject *args, PyObject *kwargs, PyObject *repeat) {
     int is_new = self->recall != Py_None && repeat == Py_None;
-    /* To describe may sync, so that comes before the marks, and the first tests are made again. */
+    /* To describe may sync, so it comes before the marks, as in the general way. */
     PyObject *files = is_new ? CALL(self->describe, args, kwargs) : Py_NewRef(self->no_files);
-    if (files == NULL || files == Py_None || (is_new && !is_yes(CALL0(self->is_calm))) ||
-        !went_well(CALL0(self->before_first)) || !went_well(CALL0(self->before_second))) {
+    if (files == NULL || files == Py_None || !went_well(CALL0(self->before_first)) ||
+        !went_well(CALL0(self->before_second))) {
         Py_CLEAR(files);
     } else if (repeat != Py_None) {
         Py_SETREF(files, PyObject_CallMethodOneArg(repeat, FILES, self->is_ready));

@@ -6,7 +6,7 @@
     DO(program) DO(function) DO(known) DO(site) DO(first) DO(may_be_bare) DO(is_flat)              \
     DO(read_places) DO(make_encoder) DO(encode) DO(catalog) DO(dumps_within) DO(most_bytes)        \
     DO(enter) DO(note_as_last) DO(reached) DO(keep_bare) DO(keep_originals) DO(note)               \
-    DO(no_checksums) DO(end_call) DO(no_files) DO(after) DO(refer)
+    DO(no_checksums) DO(end_call) DO(no_files) DO(after) DO(refer) DO(recorder)
 
 #define EACH_ATTRIBUTE(DO)                                                                         \
     DO(reach) DO(dynamic) DO(kind) DO(originals) DO(last) DO(positions) DO(inputs) DO(objects)
@@ -87,6 +87,10 @@ static int note_originals(Sender *self, Call *call, Py_ssize_t first) {
     if (!PyDict_GET_SIZE(call->kwargs) && !PyDict_GET_SIZE(call->places) && first == 2) {
         int is_checked = !Py_SIZE(call->writes) && !PyDict_GET_SIZE(call->read) && is_false(self->reached) > 0;
         PyObject *objects = read_attribute(call->encoder, &self->objects);
+        if (objects && Py_SIZE(objects) &&
+            Py_IS_TYPE(PySequence_Fast_GET_ITEM(objects, 0), (PyTypeObject *)self->recorder)) {
+            Py_SETREF(objects, PySequence_GetSlice(objects, 1, Py_SIZE(objects)));
+        }
         int is_noted = objects && is_noted_as_last(self, call, objects, call->read, is_checked);
         Py_XDECREF(objects);
         if (is_noted || PyErr_Occurred()) {

@@ -25,6 +25,7 @@ class Sender:
         site: int,
         first: int,  # The first written version, counted from the ticket.
         note_as_last: _Step,
+        recorder: type,  # What stands for an accumulator holds nothing of the script's.
         reached: object,
         keep_bare: _Step,  # One of these two follows, if `note_as_last` will not do.
         keep_originals: _Step,
