@@ -17,4 +17,5 @@ outer one gave was handed on unsearched.
 user's list: `iterator_in_a_list_hides_results`. No fix for that was run.
 
 **A new bug.** A model-run tester found that an inner iterator of pending results now reaches a library as another object, so a `Counter` of
-iterators miscounts: `inner_iterator_loses_its_identity`. 0.4.0 was right there. The fix stays, since a column of objects is the likelier wrong answer.
+iterators miscounts. 0.4.0 was right there. An inner iterator's lists are now synced in place, so it stays the same object.
+One over a tuple of pending results, or one that calls tasks, is still wrapped.

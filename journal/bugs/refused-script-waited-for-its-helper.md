@@ -7,4 +7,4 @@
 - **Cost:** A script with such a helper that would have ended by itself stops once, where it went again. A pool whose task waits for a later line is still waited for.
 - **Test:** `test_a_helper_that_waits_for_a_later_line_is_not_waited_for`, in `tests/script/test_going_again.py`.
 - **Since:** A tester's `Manager()` counted as such a child. The finalizers that end it now run first. A thread that would soon end
-  still stops the run, since only a timer could tell: `ending_thread_stops_second_go`.
+  stopped the run too, where `c57ca8d3` went again. Only a timer can tell, so threads now get 5 s. That decides between going again and a stop, and never an answer.

@@ -297,3 +297,21 @@ def test_a_kernel_has_no_name_that_it_has_only_inherited(monkeypatch):
         wait_until(lambda: own_path() is None, "the outer kernel's start")
         monkeypatch.setenv("JPY_SESSION_NAME", "own.ipynb")
         assert own_path() == "own.ipynb"
+
+
+def test_a_cell_that_is_run_again_waits_for_an_undeclared_file_again(tmp_path):
+    """The first time, its wait is needless."""
+    with kernel(tmp_path) as notebook:
+        notebook.run(SETUP)
+        notebook.run("""
+            @task
+            def save(text):
+                time.sleep(0.5)
+                if text:
+                    pathlib.Path("saved").write_text(text)
+            pathlib.Path("saved").write_text("old");
+        """)
+        for text in "", "new":
+            notebook.run(f"text = {text!r}")
+            cell = notebook.run("save(text); print(open('saved').read())")
+    assert cell.stdout == "new\n"

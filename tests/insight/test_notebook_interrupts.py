@@ -254,3 +254,23 @@ def test_the_kernel_leaves_a_working_directory_that_has_gone_back(notebook, how,
     assert "working directory is now" in cut_short(notebook, cell, how).stderr
     notebook.run("pathlib.Path('raw').write_text('raw'), copy('raw', 'out');")
     assert (tmp_path / "out").read_text() == "raw" and not (tmp_path / "runs").exists()
+
+
+def test_the_repeat_of_an_interrupt_that_was_put_off_spares_the_next_cell(notebook):
+    """The repeat's thread is held up until a call has raised the interrupt."""
+    notebook.run("""
+        import signal, sys, threading
+        square(1)
+        may_repeat, repeaters = threading.Event(), []
+        def hold_up(*_):
+            sys.setprofile(None)
+            repeaters.append(threading.current_thread()), may_repeat.wait()
+        def press(frame, event, _):
+            if event == "return" and frame.f_code.co_name == "_send":
+                sys.setprofile(None), threading.setprofile(hold_up)
+                signal.getsignal(signal.SIGINT)(signal.SIGINT, frame)
+                threading.setprofile(None)
+    """)
+    cell = notebook.finish(notebook.start("sys.setprofile(press)\nwhile True: bool(square(2))"))
+    assert cell.error == "KeyboardInterrupt"
+    assert notebook.run("may_repeat.set(), repeaters[0].join(), print(square(3));").stdout == "9\n"

@@ -158,3 +158,14 @@ def test_elsewhere_it_is_as_in_plain_python(cluster, tmp_path):
     write_files(tmp_path, {SCRIPT: UNCHANGED})
     outcome = cluster.runner.run(tmp_path)
     assert outcome.stdout == "the compiled handler has had it\n['<module>']\n", str(outcome)
+
+
+def test_a_wait_ends_with_its_lock_wherever_the_signal_comes():
+    condition = Condition()
+
+    def wait():
+        with condition:
+            condition.wait(0)
+
+    for point in interrupt_everywhere(wait):
+        assert not condition._is_owned(), point

@@ -147,6 +147,15 @@ def test_a_helper_that_waits_for_a_later_line_is_not_waited_for(cluster, tmp_pat
     assert_same(expected, cluster.runner.run(tmp_path / "work", env=AGREED))
 
 
+def test_a_thread_that_ends_with_the_script_is_waited_for(cluster, tmp_path):
+    text = """
+        import threading
+        threading.Thread(target=threading.main_thread().join).start()
+        print(sync(draw(0)))
+    """
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, script(text)))
+
+
 @pytest.mark.parametrize("choice", ["", "fresh", "keep"])
 def test_other_calls_stay_done_and_on_workers(tmp_path, choice):
     files = script("""

@@ -15,6 +15,15 @@ class Condition(threading.Condition):
     __enter__ = property(attrgetter("_lock.__enter__"))
     __exit__ = property(attrgetter("_lock.__exit__"))
 
+    def wait(self, timeout: float | None = None) -> bool:
+        """Python's own lets go of the lock just before the `try` that takes it back."""
+        try:
+            return super().wait(timeout)
+        except BaseException:
+            if not self._is_owned():  # type: ignore[attr-defined]
+                self.acquire()
+            raise
+
 
 class Event(threading.Event):
     """An exception in `set` does not keep its lock."""

@@ -142,12 +142,13 @@ class Looks:
         link, line = self._link, (how, look.code, look.number)
         is_repeated, self._last[line] = self._last.get(line) == path, path
         settled = link.settled  # Read once: a call that settles from here on counts as awaited.
+        unawaited = max(link.waited, link.fetched) + 1  # Later ones only happen to be done.
         if settled >= link.next_ticket:
             if line not in self._lines:
                 is_strict = look.is_relayed or sights.status_of(path)
                 self._lines[line] = _Line.EARLY if is_strict else _Line.LENIENT
-                if self._came(how, path, look, max(link.waited, link.fetched) + 1):
-                    self._lines[line] = _Line.WAITS  # Its writer only happened to be done.
+                if self._came(how, path, look, unawaited):
+                    self._lines[line] = _Line.WAITS
             since, until = self._needless
             if until == link.next_ticket and self._came(how, path, look, since):
                 self._lines[line] = _Line.WAITS  # The look that waited for it will not next time.
@@ -172,7 +173,7 @@ class Looks:
             link.wait(follows - 1)
         elif (is_wise or (may_wait and is_at_stake)) and _may_wait():
             link.wait(unless=lambda: is_threads and bool(self.signals))
-            if self._came(how, path, look, settled):
+            if self._came(how, path, look, min(settled, unawaited)):
                 self._lines[line] = _Line.WAITS
             elif is_wise:
                 self._lines[line], self._needless = _Line.GOES_ON, (settled, link.next_ticket)
@@ -195,6 +196,10 @@ class Looks:
             if how is How.WRITE and may_wait and lacking:
                 self._note(How.TEST, lacking[0], look)  # It will fail for want of that.
         return self._lines.get(line) is _Line.WAITS
+
+    def forget_lines(self) -> None:
+        """A cell that is run again may follow other calls than it did."""
+        self._lines = {line: way for line, way in self._lines.items() if way is _Line.WAITS}
 
     def is_sought(self, path: str) -> bool:
         """Whether a thread of the script has looked for a file."""

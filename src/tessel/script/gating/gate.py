@@ -275,8 +275,11 @@ def _checked_values(function: Any, values: tuple[Any, ...]) -> tuple[Any, ...]:
     return tuple(changed)
 
 
-def _lend(item: Any) -> Any:
-    """See that an iterator gives a library values, and keep it the same object if that can be."""
+def _lend(item: Any, *, is_inner: bool = False) -> Any:
+    """See that an iterator gives a library values, and keep it the same object if that can be.
+
+    One that another has given may be used as a mere object, so its lists are synced in place.
+    """
     if id(type(item)) not in kinds.ITERATORS:
         return item
     may_give_futures, level, seen = False, [item], set[int]()
@@ -291,11 +294,16 @@ def _lend(item: Any) -> Any:
                 seen.add(id(part))
                 below += (inside := gc.get_referents(part))
                 may_give_futures |= type(part) in _CALLING and any(map(_may_call_tasks, inside))
+            elif is_inner and type(part) is list:
+                deep(part)
             else:
                 may_give_futures |= holds_stand_ins(_filled(part) if type(part) is tuple else part)
         if not (level := below):
             break
-    return map(_lend, map(deep, item)) if may_give_futures or level else item
+    return map(_lend_inner, map(deep, item)) if may_give_futures or level else item
+
+
+_lend_inner = functools.partial(_lend, is_inner=True)
 
 
 def _has_iterators(item: Any) -> bool:

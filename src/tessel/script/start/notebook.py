@@ -20,6 +20,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 from tessel.ambient import figures
 from tessel.client.link import JobStopped, Link
 from tessel.paths import hooks
+from tessel.system.conditions import Condition
 from tessel.system.own_time import time
 from tessel.usercode.gating import sources
 from tessel.values.modules import is_tessel_file
@@ -126,9 +127,14 @@ class Cells:
         if self._put_off is None:
             self._put_off = time.monotonic(), self._session.call
             self._session.call = self._call_when_interrupted  # type: ignore[method-assign]
-        self._expects_repeat = True
-        repeat = threading.get_ident(), number
-        threading.Timer(_REPEAT_SECONDS, signal.pthread_kill, repeat).start()
+        given = threading.get_ident(), number, self._put_off
+        threading.Thread(None, self._repeat, "tessel-interrupt", given, daemon=True).start()
+
+    def _repeat(self, thread: int, number: int, put_off: object) -> None:
+        time.sleep(_REPEAT_SECONDS)
+        if self._put_off is put_off:  # Or it has been raised, and this might reach the next cell.
+            self._expects_repeat = True
+            signal.pthread_kill(thread, number)
 
     def _call_when_interrupted(self, *arguments: Any, **keywords: Any) -> Any:
         if not _is_main_thread():
@@ -160,9 +166,10 @@ def _may_interrupt(frame: FrameType | None, *, is_overdue: bool, is_end_due: boo
     is_unsafe = frame is not None and frame.f_lineno is None
     while frame is not None and not sources.is_users(frame.f_code.co_filename):
         if frame.f_code is Link._wait.__code__:
-            return True
+            break
         if frame.f_code in (Link._send.__code__, Link.flush.__code__):
             return False  # Calls, or half a message, would be lost.
-        is_unsafe = is_unsafe or is_tessel_file(frame.f_code.co_filename)
+        if frame.f_code is not Condition.wait.__code__:
+            is_unsafe = is_unsafe or is_tessel_file(frame.f_code.co_filename)
         frame = frame.f_back
     return is_overdue or not (is_unsafe or (frame is None and is_end_due))
