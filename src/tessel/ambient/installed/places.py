@@ -21,20 +21,24 @@ WHOLE = "[:]"  #: The one key of a list, a set, an array, a closure's cell and a
 CELLS = "[...]"  #: It leads from an array of a subclass to a plain view of it.
 BUFFERS = bytearray, array.array
 SEQUENCES = list, set, collections.deque, *BUFFERS
+_view_of_class = type.__dict__["__dict__"].__get__
 _tokens: dict[Any, Any] = {}
 _views: dict[int, tuple[Any, Any]] = {}  # By the id of such an array: it, and its view.
 
 
 def storage(owner: Any) -> Any:
     """Return the object that changes when one of an owner's entries does."""
-    cls = type(owner)
+    if (cls := type(owner)) is dict or cls is list or cls is tuple:
+        return owner
     if issubclass(cls, type):
-        return gc.get_referents(type.__dict__["__dict__"].__get__(owner))[0]
+        return gc.get_referents(_view_of_class(owner))[0]
     if issubclass(cls, threading.local):
         return threading.local.__getattribute__(owner, "__dict__")
-    if cls.__dictoffset__ and not issubclass(cls, dict | types.FunctionType):
-        with contextlib.suppress(AttributeError, TypeError):
+    if cls.__dictoffset__ and not issubclass(cls, (dict, types.FunctionType)):
+        try:
             return _dict_getter(cls).__get__(owner)
+        except (AttributeError, TypeError):
+            pass
     return owner
 
 
@@ -86,8 +90,14 @@ def inside(owner: Any) -> dict[Any, Any]:
     return entries(owner)
 
 
+@by_class
+def has_only_entries(cls: type) -> bool:
+    """Say whether `inside` gives just what `entries` does."""
+    return not (cls is list or cls is tuple or is_any_array(cls))
+
+
 def is_public(path: Path) -> bool:
-    return not any(type(key) is str and key.startswith("_") for key in path[1:])
+    return not [key for key in path[1:] if type(key) is str and key[:1] == "_"]
 
 
 def find(path: Path) -> Any:
