@@ -31,10 +31,16 @@ data = netCDF4.Dataset("out.nc", "w", format="NETCDF3_CLASSIC", {})
 data.createDimension("time", None)
 data.createVariable("x", "f8", "time")[:] = [1.0, 2.0]
 """
+TRACKER = """
+from joblib.externals.loky.backend.resource_tracker import ResourceTracker
+ring = Ring(ResourceTracker())
+ring.held[0]._pid, ring.held[0]._stop = 0, lambda write=os.write, **_: write(1, b"stopped")
+"""
 ENDINGS = {
     "a-librarys-finalizer": "ring = Ring(keeper.Loud())",
     "a-dataset": DATASET.format(""),
     "a-dataset-in-memory": DATASET.format("diskless=True, persist=True"),
+    "a-started-tracker": TRACKER,
     "a-generator": "ring = Ring(keeper.turns()); next(ring.held[0])",
 }
 
@@ -45,9 +51,15 @@ def test_what_a_cycle_holds_is_finished(name, cluster, tmp_path):
     assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
 
 
-def test_a_plain_script_has_none(cluster, tmp_path):
-    script = """
+@pytest.mark.parametrize(
+    "use",
+    ["", "import joblib", "import numba; numba.njit(lambda: 1)()"],
+    ids=["plain", "joblib", "numba"],
+)
+def test_a_usual_script_has_none(cluster, tmp_path, use):
+    script = f"""
         import gc, os, sys
+        {use}
         from tessel import task
         print(task(abs)(-1))
         gc.callbacks.append(

@@ -8,6 +8,7 @@ import _random
 import contextlib
 import functools
 import inspect
+import itertools
 import pickle
 import random
 import re
@@ -132,11 +133,12 @@ def _find() -> None:
 def _find_objects(spaces: dict[str, dict[str, Any]]) -> None:
     """Each is named for the global that leads to it."""
     objects, holders = surveys.reach([*spaces.values()])
-    kinds = set(filter(_base_of, set(map(type, objects))))
+    classes = [*map(type, objects)]  # Each pass over the objects misses the processor's caches.
+    kinds = set(filter(_base_of, set(classes)))
     known = {*_by_id, *(id(each.owner) for each in generators.GENERATORS)}
     counts, above = Counter[str](), array("q", holders)
-    for at, item in enumerate(objects if kinds else ()):
-        if type(item) in kinds and id(item) not in known:
+    for at in itertools.compress(itertools.count(), map(kinds.__contains__, classes)):
+        if id(item := objects[at]) not in known:
             while above[above[at]] >= 0:
                 at = above[at]
             names = objects[above[at]]

@@ -62,4 +62,9 @@ def _may_act(item: Any) -> bool:
     if cls is GeneratorType:
         is_in_block = item.gi_suspended and item.gi_code.co_exceptiontable
         return bool(is_in_block) and not item.gi_code.co_filename.startswith(_OWN_FOLDER)
-    return cls not in _HARMLESS and cls.__module__ != "tessel.values.marks"  # A blob.
+    home = str(cls.__module__)
+    if home.startswith("llvmlite.binding."):  # Numba's do nothing once exit handlers have run.
+        return False
+    if home.endswith(".resource_tracker") and cls.__name__ == "ResourceTracker":
+        return getattr(item, "_pid", True) is not None  # Joblib has one, which it rarely starts.
+    return cls not in _HARMLESS and home != "tessel.values.marks"  # A blob.
