@@ -6,8 +6,8 @@ SOURCE = """
     import resource
     from tessel import task
 
-    def leaf():
-        pass
+    def leaf():  # Its frame is the larger, so at some depth it is the first that does not fit.
+        a = b = c = d = e = f = g = h = i = j = k = l = m = n = o = p = None
 
     def faults_at(depth):
         if depth:

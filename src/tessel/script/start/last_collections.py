@@ -27,6 +27,7 @@ _HARMLESS = {
     *(io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper),
     *(io.BytesIO, io.StringIO, socket.socket, subprocess.Popen, Future),
 }
+_NUMBAS = "llvmlite.binding.", "numba.core.environment"  # Their finalizers only free memory.
 _OWN_FOLDER = os.path.dirname(tessel.__file__) + os.sep
 
 
@@ -62,8 +63,7 @@ def _may_act(item: Any) -> bool:
     if cls is GeneratorType:
         is_in_block = item.gi_suspended and item.gi_code.co_exceptiontable
         return bool(is_in_block) and not item.gi_code.co_filename.startswith(_OWN_FOLDER)
-    home = str(cls.__module__)
-    if home.startswith("llvmlite.binding."):  # Numba's do nothing once exit handlers have run.
+    if (home := str(cls.__module__)).startswith(_NUMBAS):
         return False
     if home.endswith(".resource_tracker") and cls.__name__ == "ResourceTracker":
         return getattr(item, "_pid", True) is not None  # Joblib has one, which it rarely starts.
