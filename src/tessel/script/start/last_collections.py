@@ -27,7 +27,7 @@ _HARMLESS = {
     *(io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper),
     *(io.BytesIO, io.StringIO, socket.socket, subprocess.Popen, Future),
 }
-_NUMBAS = "llvmlite.binding.", "numba.core.environment"  # Their finalizers only free memory.
+_NUMBAS = "llvmlite.binding.", "numba.core.environment"  # Their finalizers do nothing by now.
 _OWN_FOLDER = os.path.dirname(tessel.__file__) + os.sep
 
 
