@@ -172,7 +172,8 @@ async def measure(folder, options):
     spawn(start_rivals(Cluster(folder / "cluster"), options))
     for machine in machines[: options.sick]:
         machine.health = 1 / 6
-    words = "run", "--quiet", "--cluster", folder / "cluster", STUDY, *size
+    flags = ["--quiet", *["--keep"] * bool(fleet.store)]  # A copy of a job has no undo log.
+    words = "run", *flags, "--cluster", folder / "cluster", STUDY, *size
     command = list(map(str, [*TESSEL, *words, options.seconds, options.outer]))
     (folder / "work").mkdir(exist_ok=True)
     with open(folder / "log", "w") as log:
@@ -239,7 +240,7 @@ def main():
     gc.disable()  # Its pauses would stop all nodes at once.
     pulse_between_reads()
     os.umask(0o022)  # The nodes' reports assume it.
-    is_resumed = options.keep and not options.kill_at
+    is_resumed = options.keep and (options.keep / "saved").exists()
     if options.keep:
         live, saved = options.keep.resolve() / "live", options.keep / "saved"
         shutil.rmtree(live, ignore_errors=True)
@@ -258,7 +259,8 @@ def main():
             head.terminate()
             head.wait()
     if options.keep and options.kill_at:
-        shutil.copytree(live, saved)
+        shutil.rmtree(saved, ignore_errors=True)
+        live.rename(saved)
 
 
 main()

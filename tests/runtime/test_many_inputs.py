@@ -51,6 +51,9 @@ SOUND = """
     values = [mixed(number) for number in range(200)]
     for each in values, values[::-1], tuple(values), dict(enumerate(values)), [values, values]:
         print(sync(show(each)))
+    numbers = [mixed(7 + 9 * number) for number in range(100)]
+    for each in numbers, numbers, numbers[::-1], [*numbers, fields[0]], [*numbers, fields[1]]:
+        print(sync(show(each)))
     print(sync(undo(fields)))
     picked = pick(fields)
     print(sync(are_one(fields, picked)))

@@ -34,7 +34,7 @@ from tessel.worker.programs import Program
 from tessel.worker.tables import MAX_SPILL_BYTES, Decoded, Spill, spill_of
 from tessel.worker.versions import Loaded, Simple, Versions
 
-_NONE_SIMPLE = Simple({}, {})
+_NONE_SIMPLE, _first = Simple({}, {}), operator.itemgetter(0)
 
 
 class Taken(NamedTuple):
@@ -373,9 +373,10 @@ class Arguments(Decoder):
         expected = zip(repeat(INPUT), positions, repeat(0))
         if not (positions and all(map(operator.eq, items, expected))):
             return None
-        if not all(map(self._simple.groups.__contains__, positions)):
+        try:
+            return list(map(_first, map(self._simple.groups.__getitem__, positions)))
+        except KeyError:
             return None
-        return [self._groups[position][0] for position in positions]
 
     def _note_loaded(self, at: int, loaded: Loaded) -> None:
         self._kept[loaded.key] = loaded

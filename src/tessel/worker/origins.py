@@ -27,7 +27,7 @@ def marks(
     if arguments is not None and (inputs := arguments.groups()):
         found = [*itertools.filterfalse(set(program.constants).__contains__, found)]
         shapes = _shapes(holders)
-        theirs = {at: _inside(group) for at, group in inputs.items() if found or shapes}
+        theirs = {at: _inside(group) for at, group in inputs.items()} if found or shapes else {}
         has_tuples = any(not shapes.isdisjoint(_shapes(each)) for each in theirs.values() if shapes)
         followed = {at: literals.followed(each) for at, each in theirs.items()}
         return literals.marks_for_passed(found, followed, has_tuples)

@@ -107,6 +107,8 @@ class Versions:
         self.marked: set[int] = set()
         self.marks: dict[int, dict[int, literals.Constant]] = {}  #: Of those that are handed on.
         self._readers: Counter[int] = Counter()
+        # The last many inputs that were all atoms. Each member of an ensemble may read them.
+        self._atoms: tuple[object, Simple] = None, Simple({}, {})
 
     def begin(
         self, calls: list[Call], unstored: set[int], inputs: Inputs, outputs: Outputs
@@ -150,6 +152,9 @@ class Versions:
 
     def borrow_simple(self, versions: Sequence[int], first: int) -> Simple:
         """Decode stored versions in bulk, until one is not simple. Positions start at `first`."""
+        inline = self._inputs.inline(versions)
+        if (key := (first, inline)) == self._atoms[0]:
+            return self._atoms[1]
         positions = dict(zip(versions, itertools.count(first)))
         groups, alike = simple = Simple({}, {})
         atoms: dict[int, bytes] = {}
@@ -170,6 +175,8 @@ class Versions:
             checksums[position] = codec.checksum(items)
         values = marshal.loads(nodes.marshalled_list(list(atoms.values())))
         groups.update(zip(atoms, ([value] for value in values), strict=True))
+        if atoms and not alike and all(inline[at - first] for at in atoms):
+            self._atoms = key, simple
         return simple
 
     def encode_live(self, version: int, group: list[Any]) -> None:
