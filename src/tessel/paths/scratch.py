@@ -20,6 +20,7 @@ from pathlib import Path, PosixPath
 from typing import Any
 
 from tessel.client.link import Link
+from tessel.cpython._collector import untrack
 from tessel.paths.disk import Disk
 from tessel.paths.table import Entry, Table
 from tessel.protocol.work import FIRST_SCRATCH_NUMBER, SCRATCH_MARK
@@ -37,10 +38,11 @@ _HARMLESS = {
 class Claim:
     """Lives for as long as a path object can name a scratch folder."""
 
-    __slots__ = ("_ended", "folder", "number", "pinned")
+    __slots__ = ("_ended", "folder", "is_unused", "number", "pinned")
 
     def __init__(self, number: int, folder: str, ended: Callable[[int], None]) -> None:
         self.number, self.folder, self._ended, self.pinned = number, folder, ended, False
+        self.is_unused = True  #: No call has been described with a path in it.
 
     def __del__(self) -> None:
         if not self.pinned:
@@ -98,7 +100,7 @@ unwrap: Callable[[Any], tuple[str, Claim]] = _slot.__get__
 
 def _wrap(text: str, claim: Claim) -> ScratchPath:
     path = object.__new__(ScratchPath)
-    _slot.__set__(path, (text, claim))
+    _slot.__set__(path, [text, claim])  # `values.originals` would keep a tuple, and so the claim.
     return path
 
 
@@ -161,6 +163,7 @@ class Scratch:
             paths = list(table.inside(f"{self.root}{number}"))
             if paths or number in self.on_disk:
                 parked = self._parked[number] = {path: table.entries[path] for path in paths}
+                untrack(parked)
                 for path in paths:
                     table.remove(path)
                 if len(parked) == 1 and number not in self.on_disk:

@@ -9,6 +9,7 @@ below it laid on top.
 from collections.abc import Callable, Iterator, Mapping
 from typing import Generic, TypeVar
 
+from tessel.cpython._collector import untrack
 from tessel.paths.names import parents
 from tessel.paths.operands import GONE, LEAVES_FOLDER
 from tessel.paths.times import DiskTimes
@@ -49,6 +50,7 @@ class Entry:
         self.is_noticed, self.patience = False, 0.0
         #: Once it has been shown: the unusual ones that the old content's files had, by name.
         self.permissions: Mapping[str, int] | None = None
+        untrack(self)
 
 
 class PathTable(Generic[T]):
@@ -104,11 +106,12 @@ class Table(PathTable[Entry]):
         super().__init__()
         #: Gives the entries that are kept aside, of the scratch folder that a path is in.
         self.parked: Callable[[str], Mapping[str, Entry]] = lambda path: {}
-        self.before_adding: Callable[[str, Entry], None] = lambda path, entry: None
+        self.before_adding: Callable[[str, Entry, bool], None] = lambda *_: None
         self.before_removal: Callable[[str], None] = lambda path: None
 
-    def add(self, path: str, entry: Entry) -> None:
-        self.before_adding(path, entry)
+    def add(self, path: str, entry: Entry, has_new_folder: bool = False) -> None:
+        """With `has_new_folder`, the disk is known to lack its folder, and to have the next."""
+        self.before_adding(path, entry, has_new_folder)
         super().add(path, entry)
 
     def remove(self, path: str) -> Entry:
