@@ -35,6 +35,11 @@ That run had 5,935 twins, which began 12.7 s after their steps. On 48 nodes, wit
 | The last step, before | 508 | 507 | 517 | 519 | 538 |
 | With backups | 507 | 508 | 516 | 517 | 520 |
 
+With real workers, `python -m bench.failures drain` took 94.9 s against 100.1, in one run each, side by side. Of its 90 twins, 3 won.
+
+**The cost** is work on idle cores. On 800 nodes with a death every 30 s and little over one wave of members, the drain is long, and 14,500 steps in 360,000 got a backup. That job took 253 s, as before.
+No commit waited over 2.4 s, or 2.8 s with the master on half a core.
+
 **What failed.** The function's running mean doubles in a drain, since only long steps end there, so backups first came 25 s late. They now use the mean from before.
 A budget for each look, and not for each second, gave a node two at a time.
 
@@ -67,3 +72,27 @@ The job has only 12,600 members for 31,000 slots, and they have three steps left
 ## A node that was wrongly found slow
 
 It got no tour, and only work on time can clear a node. It now gets two chains whenever it has none, while twelve steps' time is left. Each leaves after one turn. A node that is slow indeed so delays two members by a step of its own, which twins cut short.
+
+## A death every 20 s on one machine
+
+The target is 85% for `python -m bench.tours --death-every 20`. The earlier 80% was for 14,400 members, and the target's job has 19,200, so those do not compare.
+
+| | Share of ideal, by run |
+| --- | --- |
+| The script starts as soon as the head has its nodes | 85.6, 85.5, 82.7 (beside other work), 85.6, 85.6, 84.2% |
+| It starts on a head that has been up for 4 s | 85.0, 87.8, 87.7% |
+
+The second row is a change of the benchmark, and no gain. A head that has just started waits 4 s for nodes, and 2.8 s of that had been counted against the job.
+Of the 13.7 s that the last two runs lost, 1 came before the first call and 1.3 after the last step. The dead nodes' slots are about 3. The rest is the ramp and the last steps, which take up to 9 s and are too short for backups.
+
+With real workers on 4 nodes of 64 slots (`bench/tours/shapes.py`; three runs each, in turn, in seconds):
+
+| | Members | Time-major | Stencil | Cycles | Cycles that wait |
+| --- | --- | --- | --- | --- | --- |
+| 248c519b | 9.55 to 9.72 | 9.33 to 10.29 | 5.41 to 10.13 | 8.49 to 8.60 | 6.93 to 7.25 |
+| With these changes | 9.54 to 9.67 | 9.35 to 9.45 | 5.39 to 5.55 | 8.39 to 8.78 | 7.11 to 7.15 |
+
+## What `tessel why` said
+
+It blamed `diagnose()`, a quick reader, for three reasons. It named the task after the running one, which after a member's last step is that reader; it now names the function that the chain's time goes on.
+It took a drain for too few chains. And chains in tours are never ready tasks, so a job that was held to its fair share seemed to have nothing more to run.

@@ -35,6 +35,7 @@ from bench.clusters import TESSEL
 from bench.tours import model
 from bench.tours.nodes import Fleet, Node
 from tessel.net.background import spawn
+from tessel.head.roster import SETTLING_SECONDS
 from tessel.net.cluster import Cluster
 from tessel.net.connection import listen, pulse_between_reads
 from tessel.net.head_client import HeadClient
@@ -146,6 +147,7 @@ async def start_machines(fleet, cluster, options):
     while len(machines) not in listed:
         await asyncio.sleep(0.2)
     watcher.close()
+    await asyncio.sleep(SETTLING_SECONDS)  # A head that has just started holds jobs back so long.
     return machines
 
 
