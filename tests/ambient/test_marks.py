@@ -88,7 +88,12 @@ def specimens():
     yield (slotted := Slotted()), slotted, change_attributes, attributes
     cls = type("Class", (), {})
     yield gc.get_referents(vars(cls))[0], cls, change_attributes, attributes
-    for array in np.zeros(3, "u1"), np.zeros(300), np.zeros((4, 6))[::-1, ::2]:
+    for array in (
+        np.zeros(3, "u1"),
+        np.zeros(300),
+        np.zeros((4, 6))[::-1, ::2],
+        np.zeros(2, "c16"),
+    ):
         yield array, array, change_cells, np.ndarray.tobytes
     cell = types.CellType()
     yield cell, cell, lambda c, d: setattr(c, "cell_contents", d.choice(VALUES)), gc.get_referents
@@ -188,6 +193,27 @@ def test_another_user_of_the_tracker_hides_no_change(frozen, request_for):
         assert marks.changed() == [at]
         lists[at].pop()
         assert marks.changed() == [at]
+
+
+@pytest.mark.parametrize("dtype", ["u1", "c16", "m8[s]", "U40", "f8,f8,f8"])
+def test_an_arrays_last_byte_counts_and_the_next_does_not(dtype):
+    memory = bytearray(1024)
+    marks = marked([array := np.frombuffer(memory, dtype, 3), array[:0]])
+    memory[array.nbytes + 8] = 1
+    assert marks.are_quiet()
+    memory[array.nbytes - 1] = 1
+    assert marks.changed() == [0]
+
+
+def test_an_array_in_shared_memory_is_never_frozen(freeze):
+    file = os.memfd_create("cells")
+    os.ftruncate(file, 2**16)
+    marks = marked([np.frombuffer(mmap.mmap(file, 2**16))])
+    freeze(marks)
+    assert marks.are_quiet()
+    os.pwrite(file, b"1", 2**15)  # As another process's write, it is no fault of this one.
+    os.close(file)
+    assert marks.changed() == [0]
 
 
 def test_freezing_hides_no_write_to_a_guarded_array(frozen):

@@ -7,11 +7,14 @@
  */
 #include <Python.h>
 #include <stdatomic.h>
+#include <sys/mman.h>
 
 #define CHUNK_BYTES (16 * 1024) /* `DATA_STACK_CHUNK_SIZE`. Arenas of objects are far larger. */
 #define MOST_KEPT 8
+#define POPULATE_WRITE 23 /* From linux/mman.h. */
 
 static PyObjectArenaAllocator original;
+static int fills_arenas;
 static _Atomic(void *) kept[MOST_KEPT]; /* A thread's last chunk may be freed without the GIL. */
 
 static void *allocate(void *context, size_t size) {
@@ -21,7 +24,11 @@ static void *allocate(void *context, size_t size) {
             return chunk;
         }
     }
-    return original.alloc(context, size);
+    void *memory = original.alloc(context, size);
+    if (memory && fills_arenas && size > CHUNK_BYTES) {
+        madvise(memory, size, POPULATE_WRITE); /* If it fails, pages come as they are used. */
+    }
+    return memory;
 }
 
 static void release(void *context, void *chunk, size_t size) {
@@ -42,7 +49,13 @@ static PyObject *keep(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+static PyObject *fill_arenas(PyObject *module, PyObject *unused) {
+    fills_arenas = 1;
+    return keep(module, NULL);
+}
+
 static PyMethodDef functions[] = {
+    {"fill_arenas", fill_arenas, METH_NOARGS},
     {"keep", keep, METH_NOARGS},
     {NULL},
 };

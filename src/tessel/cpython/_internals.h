@@ -11,10 +11,14 @@ typedef struct {
     int flags;
 } Array;
 
+/* And of its `PyArray_Descr`, from NumPy 2.0 on. */
 typedef struct {
     PyObject_HEAD
     PyTypeObject *scalar;
-    char kind;
+    char kind, letter, byte_order, unused;
+    int number;
+    uint64_t flags;
+    Py_ssize_t item_bytes;
 } Dtype;
 
 enum { OWNS_DATA = 0x4, WRITEABLE = 0x400 };

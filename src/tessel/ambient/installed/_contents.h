@@ -70,26 +70,23 @@ static int is_array(PyObject *item) {
     return !PyType_HasFeature(cls, Py_TPFLAGS_HEAPTYPE) && !strcmp(cls->tp_name, "numpy.ndarray");
 }
 
-/* Find the bytes from an array's lowest cell to its highest. Return 0 if it will not say. */
-static int find_span(PyObject *array, const char **low, const char **high) {
-    Py_buffer view;
-    if (PyObject_GetBuffer(array, &view, PyBUF_STRIDES) < 0) {
-        PyErr_Clear();
-        return 0;
+/* Find the bytes from an array's lowest cell to its highest. To ask for its buffer would count a
+ * reference, and that write would thaw it.
+ */
+static void find_span(Array *array, const char **low, const char **high) {
+    *low = array->data, *high = *low + ((Dtype *)array->dtype)->item_bytes;
+    for (int axis = 0; axis < array->dimensions; axis++) {
+        if (array->shape[axis] == 0) {
+            *low = *high = array->data;
+            return;
+        }
+        *(array->strides[axis] < 0 ? low : high) += array->strides[axis] * (array->shape[axis] - 1);
     }
-    *low = view.buf, *high = *low + (view.len ? view.itemsize : 0);
-    for (int axis = 0; view.len && axis < view.ndim; axis++) {
-        *(view.strides[axis] < 0 ? low : high) += view.strides[axis] * (view.shape[axis] - 1);
-    }
-    PyBuffer_Release(&view);
-    return 1;
 }
 
 static int visit_array(Array *array, Visitor visit, void *context) {
     const char *low, *high;
-    if (!find_span((PyObject *)array, &low, &high)) {
-        return 0;
-    }
+    find_span(array, &low, &high);
     void *first = &array->ob_base.ob_type, *end = &array->flags;
     visit(context, OUTER, first, ((char *)end - (char *)first) / WORD);
     visit(context, INNER, array->shape, array->dimensions);
@@ -152,8 +149,8 @@ static int mix_in(PyObject *item, void *context) {
 
 /* An array's hash takes in the bytes between its cells too. */
 static void mix_in_cells(Array *array, uint64_t *hash) {
-    const char *low = NULL, *high = NULL;
-    for (find_span((PyObject *)array, &low, &high); low < high; low += WORD) {
+    const char *low, *high;
+    for (find_span(array, &low, &high); low < high; low += WORD) {
         uintptr_t word = 0;
         memcpy(&word, low, Py_MIN(WORD, high - low));
         mix_in((PyObject *)word, hash);

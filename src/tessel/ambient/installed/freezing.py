@@ -15,6 +15,7 @@ import mmap
 from collections.abc import Iterator
 
 from tessel.ambient.installed._inventory import Marks
+from tessel.cpython._chunks import fill_arenas
 from tessel.values import tracker
 from tessel.values.tracker import Bounds
 
@@ -45,6 +46,7 @@ class Freezer:
                 for low, high in [*_ranges(sorted(self._marks.pages()))]:
                     tracker.protect(low, high)
                     ranges.append((low, high))
+                fill_arenas()  # Each look after a page fault has to ask the kernel.
             self._marks.freeze(ranges, page_map)
 
     def _thaw(self, low: int, high: int, is_released: bool) -> None:
