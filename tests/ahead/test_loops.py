@@ -187,6 +187,12 @@ LOOPS = {
                 except ValueError:
                     step /= 2
         """,
+    "has a second call that needs the last turn's result": """
+        last = [0.0]
+        for member in range(MEMBERS):
+            last[0] = float(model(0, model(member), False) + model(0, last[0], False))
+        print(last)
+        """,
     "syncs": """
         for member in range(MEMBERS):
             print(tessel.sync(model(member)))
