@@ -283,32 +283,54 @@ def test_later_turns_run_while_the_script_waits_in_a_loop_that(run, loop):
     assert run(LOOPS[loop]).report["ahead: adopted"] > 0
 
 
-def test_the_first_member_goes_on_while_the_script_is_held_up(run):
-    """As it is by the trials of its first calls."""
+@pytest.fixture
+def trace_steps(run, tmp_path_factory):
+    """Run members whose first step changes the process, and return what the scouts have traced.
+
+    The first call waits for one pattern in that trace, and the script then for another.
+    """
     text = """
+        import re
+        TRACE = tessel.untracked(os.environ["TESSEL_AHEAD_TRACE"])
+
+        def await_trace(pattern):
+            while not IS_LINE_BY_LINE and not re.search(pattern, open(TRACE).read()):
+                time.sleep(0.05)
+
         @task
         def step(member, year, x):
-            if year == 0 == member:
-                meet(WAITS, True)
-            elif year == 0:
-                meet(WAITS + 1, True)
-            elif not IS_LINE_BY_LINE and (member, year) == (0, 2):
-                ctypes.CDLL(None).prctl(15, f"{TOKEN}+".encode())
+            if member == year == 0:
+                await_trace({first!r})
             return x + member + year
 
-        def is_held_up():
-            from tessel.script.ahead.ending import trace
-            return trace.who == "script" and f"{TOKEN}+" not in names()
-
-        for member in range(2):
+        for member in range({members}):
             x = 0.0
-            for year in range(3):
+            for year in range(4):
                 x = float(step(member, year, x))
-                while not IS_LINE_BY_LINE and year == 0 == member and is_held_up():
-                    time.sleep(0.05)
+                os.environ["CHANGED"] = "1"
+                if not IS_LINE_BY_LINE and member == year == 0:
+                    if sys.modules["tessel.script.ahead.ending"].trace.who == "script":
+                        await_trace({then!r})
             print(x)
         """
-    assert run(text).report["ahead: adopted"] > 0
+
+    def check(**blanks):
+        trace = tmp_path_factory.mktemp("trace") / "trace"
+        run(text.format(**blanks), TESSEL_AHEAD_TRACE=str(trace))
+        return trace.read_text()
+
+    return check
+
+
+def test_the_first_member_goes_on_while_the_script_is_held_up(trace_steps):
+    """As it is by trials. It must still notice that the process has changed, with no miss."""
+    trace = trace_steps(members=2, first="forks finisher", then="finisher .* its turn is over")
+    assert "restarts: the process has changed" in trace
+
+
+def test_a_change_in_the_middle_of_a_later_member_renews_the_spine(trace_steps):
+    trace = trace_steps(members=3, first=r"_heir \d+ forks", then="")
+    assert "_heir" in trace.partition("restarts: the process has changed")[0]
 
 
 @pytest.mark.parametrize("loop", ["calls again after its wait", "waits at every step", "retries"])

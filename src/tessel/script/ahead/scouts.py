@@ -282,8 +282,7 @@ class Spine(_Scout):
 
     def _hand_over_first_turn(self) -> Role | None:
         """The script's first calls wait for their trials, and its first member need not."""
-        scope = next((turn for turn in self._free_turns() if turn.loop.habit.goes_on), None)
-        is_first = scope and not scope.loop.habit.has_turned and self._scope is self._stack.root
+        is_first = self._scope is self._stack.root and self._stack.first_member()
         return self._hand_over() if is_first and not self._forker.needs_relays else None
 
     def _to_look_out_from(self, scope: Turn | None, free: list[Turn]) -> Turn | None:
