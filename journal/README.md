@@ -46,6 +46,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Longest members first](longest-members-first.md)
 - [Where loops with scouts lose their time](where-scouted-loops-lose-time.md)
 - [Loops that scouts got wrong](loops-that-scouts-got-wrong.md)
+- [The two ends of a scouted loop](the-ends-of-scouted-loops.md)
 - [Relays: finishing turns without a fork for each](relays.md)
 - [Freeing the states that scouts drop](freeing-what-scouts-drop.md)
 - [Testing the jail and the attempts from outside](testing-the-jail.md)
