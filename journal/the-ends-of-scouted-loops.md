@@ -26,7 +26,8 @@ All of it chooses what to start, and when. None changes what is adopted.
 | --- | --- |
 | **A finale**: once a spine has reached the loop's end, the last 1.75 waves of members take turns, and end together | `structures` 98.9 s to 81.3 s; and see below |
 | **Generations are not carried.** A spine that found a chain in the outermost loop first tried carrying that loop, and dismissed a good wave to do so. It no longer does if an inner loop has filled half of the slots. | `lake_particles` 26.6 s to 23.9 s, and 42 wasted task-seconds to none |
-| **Retries are known by their text**: an inner `for` of at most eight turns, with a way out after its first call | CHEMISTRY |
+| **Retries are known by their text**: an inner `for` of at most eight turns, with a way out after its first call | Nothing alone in `chemistry`, whose wave was lost twice over |
+| **So are outputs that every turn renames or removes.** A spine took the last turn's file to be there still. | With the row above, 60 members of `chemistry`: 17.8 s to 13.8 s, and 109 wasted task-seconds to none |
 | **The script's first member gets a finisher**, so it goes on while the script waits for trials | `climate`: the last task ends at 81.5 s, for 84.8 s |
 | **A later call's miss does not make the loop a chain**, if the turn's first call was right and no loop is around | `best = score(model(m), best)`, 32 members of 0.6 s: 19.5 s to 3.7 s. A second task that reads the first one's undeclared file: 13.0 s to 3.2 s. |
 | **Heirs**: a lookout that sees the process change in the middle of its member starts the new spine then | In three years of `climate`, the second wave began at 10.0 s, where the script's own change came at 11.9 s |

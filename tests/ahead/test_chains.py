@@ -4,7 +4,7 @@ import ast
 
 import pytest
 
-from tessel.script.ahead.chains import find, find_draws
+from tessel.script.ahead.chains import find, find_cleared, find_draws
 
 PRELUDE = """\
 for t in steps:
@@ -78,3 +78,19 @@ def test_only_a_shared_generator_after_the_first_call_counts_as_a_late_draw():
     assert is_chain("x = model(t);model(x, rng.permutation(9))", find_draws)
     assert not is_chain("x = model(rng.normal());model(x)", find_draws)
     assert not is_chain("rng = seeded(t);x = model(t);model(x, rng.normal())", find_draws)
+
+
+@pytest.mark.parametrize(
+    ("line", "names"),
+    [
+        ("shutil.move('run/a.out', f'logs/{t}.out')", {"a.out"}),
+        ("os.remove(OUT)", {"b.nc"}),
+        ("OUT.rename('c.nc')", {"b.nc"}),
+        ("Path('a.out').unlink()", {"a.out"}),
+        ("if model(t): os.remove('a.out')", None),
+        ("shutil.copy('a.out', 'c.out')", None),
+    ],
+)
+def test_the_files_that_every_turn_clears_away(line, names):
+    text = PRELUDE.format(f" {line}") + "OUT = Path('b.nc')"
+    assert find_cleared(ast.parse(text)).get((1, 0)) == names

@@ -78,6 +78,12 @@ LOOPS = {
             print(state)
             os.rename("out", f"out{member}")
         """,
+    "reads one output, and then archives it": """
+        for member in range(MEMBERS):
+            advance(member, np.zeros(2), "out")
+            print(open("out").read())
+            os.rename("out", f"out{member}")
+        """,
     "renames between legs": """
         for member in range(MEMBERS):
             state = np.zeros(2)

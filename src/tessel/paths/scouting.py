@@ -4,7 +4,9 @@ A scout goes on with a copy of all this package's tables, over a private view of
 parts that must then act otherwise ask `Disk.is_private`.
 """
 
+import os
 import threading
+from contextlib import suppress
 
 from tessel.paths.describe import Describer
 from tessel.paths.disk import Disk
@@ -55,6 +57,12 @@ class ForScouts:
                 self._disk.release(path)
         self._describer.forgotten = set(paths) or self._describer.forgotten
         return paths
+
+    def clear_away(self, path: str) -> None:
+        """The script will have renamed or removed this forgotten output before the next turn."""
+        self._describer.forgotten.discard(path)
+        with self._lock, unwatched, suppress(OSError):
+            os.unlink(path)
 
     def updated_paths(self) -> list[str]:
         """Return those that the call which was described last both reads and writes."""

@@ -3,6 +3,8 @@
 Scouts would find that out too, but only after two turns, for which the slots run wrong calls. So an
 inner loop such as a member's Newton steps counts as a chain from the start. It is tried again like
 any other chain if that leaves slots idle.
+
+The text also shows which outputs every turn clears away, so that the next one finds no older file.
 """
 
 import ast
@@ -19,6 +21,7 @@ _DRAWS = {name for name in random.__all__ if name.islower()} | {
     *("integers", "normal", "standard_normal", "lognormal", "multivariate_normal", "permutation"),
     *("rand", "randn", "poisson", "binomial", "exponential", "dirichlet", "spawn"),
 }
+_CLEARS = {"rename", "replace", "move", "remove", "unlink"}
 
 
 def seems_chained(file: str, loop: turns.Loop) -> bool:
@@ -27,6 +30,15 @@ def seems_chained(file: str, loop: turns.Loop) -> bool:
 
 def draws_late(file: str, loop: turns.Loop) -> bool:
     return loop.start in _drawing_loops(file)
+
+
+def names_cleared(file: str, loop: turns.Loop) -> set[str]:
+    return _clearing_loops(file).get(loop.start, set())
+
+
+@sources.of_recent_text
+def _clearing_loops(file: str) -> dict[turns.Position, set[str]]:
+    return find_cleared(sources.tree_of(file))
 
 
 @sources.of_recent_text
@@ -65,6 +77,23 @@ def find_draws(tree: ast.AST) -> set[turns.Position]:
             for c in calls
         ):
             found.add(_start(loop))
+    return found
+
+
+def find_cleared(tree: ast.AST) -> dict[turns.Position, set[str]]:
+    """Return for each loop the spelled-out names of files that every turn renames or removes."""
+    pairs = ((t, n.value) for n in walk(tree) if type(n) is ast.Assign for t in n.targets)
+    values = {target.id: value for target, value in pairs if type(target) is ast.Name}
+    found: dict[turns.Position, set[str]] = {}
+    for loop in _loops_in(tree):
+        for call in (line.value for line in loop.body if type(line) is ast.Expr):
+            if type(call) is ast.Call and _callee(call) in _CLEARS:
+                is_method = root_name(call.func) not in ("os", "shutil", _callee(call))
+                for path in [getattr(call.func, "value", call)] if is_method else call.args[:1]:
+                    parts = walk(values.get(path.id, path) if type(path) is ast.Name else path)
+                    texts = (each.value for each in parts if type(each) is ast.Constant)
+                    names = {str(text).rpartition("/")[2] for text in texts}
+                    found.setdefault(_start(loop), set()).update(names)
     return found
 
 

@@ -3,6 +3,7 @@
 import enum
 import zlib
 from collections import Counter
+from collections.abc import Container
 from dataclasses import dataclass
 
 _MOST_SCORE, _STRIKE = 64, 2
@@ -36,6 +37,7 @@ class Habit:
     has_calls: bool = False  #: If not, it may only collect the results of earlier calls.
     goes_on: bool = False  #: Its turns make calls after a wait, so they need finishers.
     draws_late: bool = False  #: By its text, from a shared generator, after its first call.
+    clears: Container[str] = ()  #: By its text: the files that each turn renames or removes.
     idle_turns: int = 0  #: In a row, as a chain, while most slots stood empty.
     retries: int = 0
     unsampled: int = 0  #: Waits that no spine could be carried through, for want of earlier values.

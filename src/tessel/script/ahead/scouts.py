@@ -376,6 +376,8 @@ class Spine(_Scout):
         if turn not in self._inherited:
             self._forker.roll_back_files(turn.began[1])
         for path in paths:
+            if path.rpartition("/")[2] in turn.loop.habit.clears:
+                runtime.files.clear_away(path)
             self._tainted[path if runtime.exists(path) else f"missing {path}"] = self._skipped
         for each in self._stack.turns:
             each.began = each.began if each.is_owned else self._now()
