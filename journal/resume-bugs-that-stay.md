@@ -31,5 +31,3 @@ A model-run tester found these, and 0.4.0 has all three.
 `note_beside_script_stops_second_go` came later still, and its script is right on 0.4.0. `importlib.metadata` lists the script's folder, and
 that counts as the script's own listing. It could be hidden, as the import system's is. That was not tried, since it also changes which
 leftovers return for every script that imports SciPy. The stop loses no file.
-
-`resume_blames_a_stranger_for_a_link` came last. It repeats, but a shorter script did not show it, and its cause is not known.

@@ -159,6 +159,17 @@ def test_what_the_script_overwrote_in_a_file_that_is_spared_is_saved(project, be
     assert project.saved() == [("notes", "before"), ("notes", "before ahead theirs")]
 
 
+def test_a_hard_link_that_comes_back_makes_no_strangers_file_of_its_other_name(project):
+    project.write("""
+        Path("table").write_text("first"); os.link("table", "link")
+        run.mark(2)
+        Path("table").write_text("ahead"); os.remove("link")
+        run.undo_to(2)
+        print(Path("link").read_text(), os.path.samefile("table", "link"), flush=True)
+    """)
+    assert project.stop().stdout == project.run().stdout == "first True\n"
+
+
 def test_going_back_is_no_removal_of_an_earlier_runs_file(project):
     project.write('Path("result").write_text("first")')
     project.stop()

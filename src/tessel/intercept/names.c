@@ -629,7 +629,8 @@ static void follow_move(const Record *record) {
 /* Returns what the call has put in place. */
 static Inode *welcome(Call *call, const struct statx *status) {
     Inode *inode = inode_of(status);
-    bool is_kept = inode->item[LOG] && status->stx_nlink > 1;
+    /* A file of the run's own that comes back from STEPS is still the one at its other names. */
+    bool is_kept = (inode->item[LOG] || (call->moves_file_in && inode->item[STEPS])) && status->stx_nlink > 1;
     if ((call->is_birth && !is_kept) || (call->is_link && status->stx_nlink == 1)) {
         renew(inode);
         EACH_UNDO_LOG(log)
