@@ -70,6 +70,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Heads grant seats, and nodes share by weight](sharing.md)
 - [Large accumulators](slabs.md)
 - [The sweep, and the end of a sum](the-sweep.md)
+- [The fold against its limit](the-fold-against-its-limit.md)
 - [A master that is short of CPU](starved-master.md)
 - [Racing a slow node's tasks](stragglers.md)
 - [Units, and the order in which they go](units.md)

@@ -45,3 +45,33 @@ Legs now count them, and are sent as often as before, even if empty.
 
 On 100 machines with 1 MB fields, the slots took 22 s to fill, against 15 with 2 kB. Each first state was stored, since the step that reads it had no known length and so was never fused.
 On 128 cores or more, a brief task that makes 256 kB for one link now goes with that link. In a trace of 128 slots that saved a unit and a stored state for each member of the first wave. Its effect on the ramp was not measured.
+
+## The start and the end of column B
+
+It sent 0.65 of the bytes that it made, for a target of 0.5. The machines' counters put a third of that in the first 24 s, and nearly half in the last 40, and the cores were nearly full both times.
+A hook in each node then counted what it stored and fetched, for 512 such members on 8 nodes of 32 slots. These are MB for each member, whose histories are 12. Each column is one run, with the right answer.
+
+| | Before | Dealt ahead of trust | And the three changes at the end |
+| --- | --- | --- | --- |
+| Plain units: spin-ups, states, histories | 0.51, 1.30, 0.77 | 0.27, 0.74, 0.71 | 0.13, 0.76, 0.70 |
+| Checkpoints of tours, with any histories | 3.35 | 3.47 | 2.80 |
+| Fetches | 0.35 | 0.17 | 0.19 |
+| Logs and totals | 1.03 | 1.02 | 1.02 |
+| **All; for each byte made** | **7.3; 0.61** | **6.4; 0.53** | **5.6; 0.47** |
+
+**The start.** A step that writes over the last one's history has used an undeclared file, for its permissions. Its line gets trust once the first such use has been checked, and that is the first member's
+*second* step. Until then no large chain toured, so every slot ran two or three plain units, which store all. Now a chain tours once that check is all that its lines lack, unless it comes before that use.
+Its node holds every output, and an `Unstore` order later says which to leave out of the legs. If trust never comes, all is stored, as in plain units.
+To trust such lines unchecked would have been simpler. But a script that changes a history's mode between steps would then have lost states that a task which is not repeatable cannot make again.
+
+**The end.** The simulator counted states stored for each member, on 12 nodes of 64 slots. The first steps are 0.5 of each figure, and the job took 131 to 133 s in every row.
+
+| Change | By itself | Added to the rows above |
+| --- | --- | --- |
+| None | 3.95 | |
+| A deferral's last sixteenth, not its last quarter, is shared with other legs. Those come so often that it had always ended at three quarters. | 3.60 | 3.60 |
+| A node is relieved of large chains only if it is a whole link late. They had been dealt straight back, to the node with their state: 14 calls for each member, and now 0.4. | 3.97 | 3.62 |
+| While chains wait for cores, a deferral lasts at least four links | 3.70 | 3.27 |
+
+The last has a price. A death at 115 s cost 10 s, where it had cost 4. At 95 and 105 s it made no difference. The 45 s that the manual promises still hold.
+A wrong guess was that the chains which were given back caused the stores. Without them, the deferrals' halving stored as many.

@@ -7,7 +7,7 @@ store no array that only the next replay reads, and commit as one. Small logs ne
 
 Only speed depends on a sweep. If a lane meets anything but plain arithmetic, or any fault, the crew
 is squashed. The next is half as long, until the replay in question runs whole, as any task does.
-See `journal/the-sweep.md`.
+See `journal/the-sweep.md` and `journal/the-fold-against-its-limit.md`.
 """
 
 from collections import Counter
