@@ -16,6 +16,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Checkpoints](checkpoints.md)
 - [Calls inside a task](nested-calls.md)
 - [A plan for each calling line](a-plan-for-each-line.md)
+- [Plans for new paths, and their steps in C](plans-in-c.md)
 - [A package for retirement, and the gate inside the script](a-package-for-retirement.md)
 - [Starting and ending](starting-and-ending.md)
 - [The path of a call, and a budget for it](the-path-of-a-call.md)

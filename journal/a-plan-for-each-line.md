@@ -86,4 +86,4 @@ call, `AheadLink.submit`, which the budgets leave out because they are counted w
   every few milliseconds, divided by the few tasks that two slots finish meanwhile.
 - That the first plan fitted the README's loop. Its `Accumulate` line never did, since the plan had a recorder of its own that nothing had encoded. Nor
   did any script with an `is` in it. Both fell back in silence, so the test now counts the calls that take the general way.
-- That libraries' arrays were much of what a look still compared. Freezing those too gained nothing, so they stay unfrozen.
+- That libraries' arrays were much of what a look still compared. Freezing those too gained nothing, so they stayed unfrozen. [That had another cause](plans-in-c.md#wrong-guesses).

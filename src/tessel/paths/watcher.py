@@ -70,7 +70,7 @@ class Watcher:
 
     def handlers(self) -> dict[str, Handler]:
         def on(action: Callable[..., object], *positions: int) -> Handler:
-            return lambda arguments: action(*(arguments[i] for i in positions))
+            return lambda arguments: action(*map(arguments.__getitem__, positions))
 
         look = partial(self._look, ITSELF)
         return {

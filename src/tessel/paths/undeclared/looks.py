@@ -11,7 +11,7 @@ import threading
 import time
 from dataclasses import dataclass
 from enum import Enum, auto
-from itertools import takewhile
+from itertools import count, takewhile
 from pathlib import PosixPath
 from stat import S_ISDIR, S_ISREG, S_IWUSR
 from traceback import walk_stack
@@ -75,6 +75,8 @@ class How(Enum):
     CHMOD = auto()
     UTIME = auto()
 
+    __hash__ = object.__hash__  # An Enum's own is Python code.
+
 
 _CHANGING = How.WRITE, How.REMOVE, How.PASS
 
@@ -115,8 +117,11 @@ class Looks:
         self._written, self._hints, self._temporaries = written, hints, temporaries
         self.open_files = OpenFiles(link, disk, past, temporaries.may_be_in_use)
         self._looks: dict[How, dict[str, Look]] = {how: {} for how in How}
-        self._lines: dict[tuple[object, ...], _Line] = {}
-        self._last: dict[tuple[object, ...], str] = {}  # By line, its last path.
+        # Lines go by number, since to hash code takes as long as to hash all that it defines.
+        self._numbers: dict[tuple[object, ...], int] = {}
+        self._unused = count()
+        self._lines: dict[int, _Line] = {}
+        self._last: dict[int, str] = {}  # By line, its last path.
         self._needless = 0, -1  # The tickets between which a look last waited in vain.
         self._began = WeakKeyDictionary[threading.Thread, int]()  # The next ticket, at its start.
         self._sought: set[str] = set()  # By threads, while tasks were unsettled.
@@ -139,7 +144,8 @@ class Looks:
             self._link.wait(self._past.reserved.pop(step, 0))
         if how is How.WRITE:
             self.open_files.saw_open(path, look.line)
-        link, line = self._link, (how, look.code, look.number)
+        link = self._link
+        line = self._numbers.setdefault((how, look.code, look.number), next(self._unused))
         is_repeated, self._last[line] = self._last.get(line) == path, path
         settled = link.settled  # Read once: a call that settles from here on counts as awaited.
         unawaited = max(link.waited, link.fetched) + 1  # Later ones only happen to be done.
