@@ -53,8 +53,10 @@ or four times its latest silence, up to a minute. With a tenth of a core or more
 | | Times that it was taken for dead |
 | --- | --- |
 | `248c519b`, with 60 spinners and 200 peers | 0 |
-| `248c519b` | 4 |
-| With patience | 0 |
+| `248c519b`, in four runs | 4, 6, 1 and 6 |
+| With patience, in four runs | None |
+
+Keeping so slow a node did not hold the jobs up. The last run of each went on to the end, with every answer right: in 207 s before, and 116 s after. The machine had a load of about 160, and the later code had other changes too.
 
 With the network taken down under a connection, in a namespace, three runs each noticed after 4.8 to 5.1 s with no patience, and 4.8 to 5.4 s with 40 s of it. The limits are 4.5 and 5.5 for both.
 

@@ -39,3 +39,5 @@ These are single runs on a busy machine, and the first row's three changes were 
 A job that stayed narrow took 5.5% where a wide one took 6.5. So hanging up on idle nodes would gain one point, and was not built: a node that leaves sets off repair, notices and new partners.
 
 **No gain.** Letting events gather during the drain too, while tours are under way, left the master of 100 nodes at 56 µs a call.
+The main job's master, in `bench.tours --members 14400`, took 58 to 62 µs a call in four runs, and 59 to 66 in three with a death every 20 s, at loads of 70 to 90 on 32 cores.
+The target is 60. Its profile is flat: decoding messages takes 6%, and no function of its own over 3%.
