@@ -1,5 +1,5 @@
 #: Hangs, crashes, stopped jobs and slowness
-#: One task that reads 400,000 results or more is very slow.
+#: One task that reads millions of results is very slow.
 #: Shows: FAULT
 # One task gathers two million results of 1 kB, on four nodes. Nothing is made to fail. Needs 10 GB of disk and
 # 12 GB of memory. Control: 100,000 results. A number as the second argument is another count.
