@@ -5,7 +5,8 @@ that dies breaks its connections, and is not replaced. The answer is checked, an
 the figures.
 
 With `--kill-at` and `--keep DIR`, it stops at the kill, and leaves the job and the nodes' store
-there. Each later run with the same size and `--keep DIR` resumes from a copy of that.
+there. Each later run with the same size and `--keep DIR` resumes from a copy of that,
+and with `--kill-at` again, replaces it after that share more of the steps.
 """
 
 import argparse
@@ -178,12 +179,13 @@ async def measure(folder, options):
     (folder / "work").mkdir(exist_ok=True)
     with open(folder / "log", "w") as log:
         if options.kill_at:
-            fleet.haste = options.haste
+            fleet.haste, began = options.haste, time.time()
             script = subprocess.Popen(command, cwd=folder / "work", stdout=log, stderr=log)
             try:
                 await watch(script, fleet, machines, options, options.kill_at * math.prod(size))
             finally:
                 script.kill()
+            print(f"slots_full_s={max(0, fleet.full_at - began):.1f}", flush=True)
             await asyncio.sleep(1)
             if options.keep:
                 (folder / "store").write_bytes(pickle.dumps((fleet.store, fleet.packs)))
