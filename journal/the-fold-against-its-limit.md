@@ -25,7 +25,7 @@ These are single runs of 384 logs of 13 MB, on four nodes that share four cores,
 | Advice to read ahead, on logs that were cached | 0.02, all before the first slab | One read that cannot block tells whether a log is cold | A stop's set-up takes 0.7 ms, not 9 |
 | Python, 9 µs for each log and slab, and 32 kB read twice | 0.05 | Slabs of up to 448 kB, if the lanes are few | With the row above, a lone lane takes 0.13, not 0.155. On the nodes, workers take 0.17 to 0.22, not 0.29 to 0.34 |
 | Relaying a slab through two loops: 1.4 ms for 256 kB, with a flat profile | 0.10 to 0.18 | None. A node of 64 cores takes four batches a hop, and so pays a quarter of it | |
-| The loop freed all but 32 files itself, while slabs or the result waited | | A thread takes up to 512 | Not timed |
+| The loop frees all but 32 files itself, while slabs or the result wait | | A thread took up to 512. **Taken back:** a slow disk then holds as many descriptors, which a fault test forbids | Not timed alone. It is in `b1b2d595`, below, which gained nothing |
 
 Many lanes are bound by the time of a hop, and not by work. So a sweep now has a slab for each lane, down to 8,192 items. That rests on arithmetic: 512 homes should fold 13 MB fields twice as fast with slabs of 64 kB.
 

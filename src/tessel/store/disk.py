@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import ctypes
 import os
-import resource
 import shutil
 import threading
 import time
@@ -40,8 +39,7 @@ _fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int6
 # Apart, so that checking a restarted node's whole disk never holds up a commit.
 _syncers, _readers, _cleaner = ThreadPoolExecutor(8), ThreadPoolExecutor(2), ThreadPoolExecutor(1)
 _hashers = ThreadPoolExecutor(4)
-# Each holds a descriptor, and a dead file's blocks. A sweep's end frees hundreds at once.
-_late_closes = threading.Semaphore(min(512, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 32))
+_late_closes = threading.Semaphore(32)  # Each holds a descriptor, and a dead file's blocks.
 _stalls = Stalls()
 _RETRY_SECONDS = 0.05
 _ASIDE = ".unread"
