@@ -46,6 +46,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Longest members first](longest-members-first.md)
 - [Where loops with scouts lose their time](where-scouted-loops-lose-time.md)
 - [Loops that scouts got wrong](loops-that-scouts-got-wrong.md)
+- [The two ends of a scouted loop](the-ends-of-scouted-loops.md)
 - [Relays: finishing turns without a fork for each](relays.md)
 - [Freeing the states that scouts drop](freeing-what-scouts-drop.md)
 - [Testing the jail and the attempts from outside](testing-the-jail.md)
@@ -70,6 +71,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Heads grant seats, and nodes share by weight](sharing.md)
 - [Large accumulators](slabs.md)
 - [The sweep, and the end of a sum](the-sweep.md)
+- [The fold against its limit](the-fold-against-its-limit.md)
 - [A master that is short of CPU](starved-master.md)
 - [Racing a slow node's tasks](stragglers.md)
 - [Units, and the order in which they go](units.md)
