@@ -8,12 +8,13 @@ import numpy as np
 
 from tessel.values import codec
 from tessel.worker.arguments import Arguments
-from tessel.worker.versions import Loaded
+from tessel.worker.versions import Loaded, Simple
 
 
 def lines_run_to_list_inputs(count):
     data = b"".join(codec.encode([np.zeros(2)]))
     versions = SimpleNamespace(borrow=lambda version: Loaded(version, version, data))
+    versions.borrow_simple = lambda *_: Simple({}, {})  # As for results that are not simple.
     arguments = Arguments(SimpleNamespace(inputs=range(count)), None, versions, None)
     arguments.decode([[], [], None, [], {}, [], [], None, 0, 0])
     for position in range(count):
