@@ -5,7 +5,8 @@ that dies breaks its connections, and is not replaced. The answer is checked, an
 the figures.
 
 With `--kill-at` and `--keep DIR`, it stops at the kill, and leaves the job and the nodes' store
-there. Each later run with the same size and `--keep DIR` resumes from a copy of that.
+there. Each later run with the same size and `--keep DIR` resumes from a copy of that,
+and with `--kill-at` again, replaces it after that share more of the steps.
 """
 
 import argparse
@@ -172,17 +173,19 @@ async def measure(folder, options):
     spawn(start_rivals(Cluster(folder / "cluster"), options))
     for machine in machines[: options.sick]:
         machine.health = 1 / 6
-    words = "run", "--quiet", "--cluster", folder / "cluster", STUDY, *size
+    flags = ["--quiet", *["--keep"] * bool(fleet.store)]  # A copy of a job has no undo log.
+    words = "run", *flags, "--cluster", folder / "cluster", STUDY, *size
     command = list(map(str, [*TESSEL, *words, options.seconds, options.outer]))
     (folder / "work").mkdir(exist_ok=True)
     with open(folder / "log", "w") as log:
         if options.kill_at:
-            fleet.haste = options.haste
+            fleet.haste, began = options.haste, time.time()
             script = subprocess.Popen(command, cwd=folder / "work", stdout=log, stderr=log)
             try:
                 await watch(script, fleet, machines, options, options.kill_at * math.prod(size))
             finally:
                 script.kill()
+            print(f"slots_full_s={max(0, fleet.full_at - began):.1f}", flush=True)
             await asyncio.sleep(1)
             if options.keep:
                 (folder / "store").write_bytes(pickle.dumps((fleet.store, fleet.packs)))
@@ -239,7 +242,7 @@ def main():
     gc.disable()  # Its pauses would stop all nodes at once.
     pulse_between_reads()
     os.umask(0o022)  # The nodes' reports assume it.
-    is_resumed = options.keep and not options.kill_at
+    is_resumed = options.keep and (options.keep / "saved").exists()
     if options.keep:
         live, saved = options.keep.resolve() / "live", options.keep / "saved"
         shutil.rmtree(live, ignore_errors=True)
@@ -258,7 +261,8 @@ def main():
             head.terminate()
             head.wait()
     if options.keep and options.kill_at:
-        shutil.copytree(live, saved)
+        shutil.rmtree(saved, ignore_errors=True)
+        live.rename(saved)
 
 
 main()
