@@ -95,10 +95,10 @@ def _take_turns(
     ways = [way for way in given.ways if way != "oracle"]
     with _pool_on(groups) as wide, _pool_on(spare or groups) as narrow:
         turns = defaultdict(list)
-        for name, size in sizes.items():
+        for number, (name, size) in enumerate(sizes.items()):
             run = functools.partial(_time_each, name, size, inputs, given)
             for repeat in range(given.repeats if ways else 0):
-                first = repeat % len(ways)  # So that no way always comes last.
+                first = (number + repeat) % len(ways)  # So that no way always comes last.
                 turns[name].append(wide.submit(run, ways[first:] + ways[:first]))
             if "oracle" in given.ways:
                 turns[name].append((narrow if spare else wide).submit(run, ["oracle"]))
