@@ -18,6 +18,8 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [A plan for each calling line](a-plan-for-each-line.md)
 - [A package for retirement, and the gate inside the script](a-package-for-retirement.md)
 - [Starting and ending](starting-and-ending.md)
+- [Frames at a chunk's edge](frames-at-a-chunks-edge.md)
+- [What studies lose to a pool](what-studies-lose-to-a-pool.md)
 - [The path of a call, and a budget for it](the-path-of-a-call.md)
 - [Three million calls: memory, the window, and a resume](three-million-resumed.md)
 - [What a call costs the script](call-cost.md)

@@ -39,7 +39,7 @@ A new worker also resolved the path of each of its template's modules, and liste
 | **Raise the size that Python remembers of the oldest generation** | Chosen. Nothing shows it, and a pass still comes after half a million objects. |
 | `os._exit` at the end | No. Fortran's and HDF5's exit handlers write files. |
 | Always freeze the heap at the end | No. A netCDF dataset is a cycle, and one that was never closed loses its records. The tests have that, and three other cases that fail without the guard. |
-| **Freeze it if no object has a finalizer or a compiled `close`, and no file is open for writing** | Chosen. One walk takes the place of five. scikit-learn and Numba leave objects with finalizers, and so keep the slow exit. |
+| **Freeze it if no object has a finalizer or a compiled `close`, and no file is open for writing** | Chosen. One walk takes the place of five. scikit-learn and Numba leave objects with finalizers, which are known by name to do nothing. A netCDF dataset that is open for reading still keeps the slow exit. |
 
 ## Left
 
