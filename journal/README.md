@@ -16,8 +16,11 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Checkpoints](checkpoints.md)
 - [Calls inside a task](nested-calls.md)
 - [A plan for each calling line](a-plan-for-each-line.md)
+- [Plans for new paths, and their steps in C](plans-in-c.md)
 - [A package for retirement, and the gate inside the script](a-package-for-retirement.md)
 - [Starting and ending](starting-and-ending.md)
+- [Frames at a chunk's edge](frames-at-a-chunks-edge.md)
+- [What studies lose to a pool](what-studies-lose-to-a-pool.md)
 - [The path of a call, and a budget for it](the-path-of-a-call.md)
 - [Three million calls: memory, the window, and a resume](three-million-resumed.md)
 - [What a call costs the script](call-cost.md)
@@ -46,6 +49,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Longest members first](longest-members-first.md)
 - [Where loops with scouts lose their time](where-scouted-loops-lose-time.md)
 - [Loops that scouts got wrong](loops-that-scouts-got-wrong.md)
+- [The two ends of a scouted loop](the-ends-of-scouted-loops.md)
 - [Relays: finishing turns without a fork for each](relays.md)
 - [Freeing the states that scouts drop](freeing-what-scouts-drop.md)
 - [Testing the jail and the attempts from outside](testing-the-jail.md)
@@ -70,6 +74,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Heads grant seats, and nodes share by weight](sharing.md)
 - [Large accumulators](slabs.md)
 - [The sweep, and the end of a sum](the-sweep.md)
+- [The fold against its limit](the-fold-against-its-limit.md)
 - [A master that is short of CPU](starved-master.md)
 - [Racing a slow node's tasks](stragglers.md)
 - [Units, and the order in which they go](units.md)
