@@ -35,8 +35,8 @@ import uvloop
 from bench.clusters import TESSEL
 from bench.tours import model
 from bench.tours.nodes import Fleet, Node
-from tessel.net.background import spawn
 from tessel.head.roster import SETTLING_SECONDS
+from tessel.net.background import spawn
 from tessel.net.cluster import Cluster
 from tessel.net.connection import listen, pulse_between_reads
 from tessel.net.head_client import HeadClient
