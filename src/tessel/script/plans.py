@@ -103,7 +103,7 @@ class Planner:
             calls_per_freeze=CALLS_PER_FREEZE,
             last_calls=history.last_calls,
             counts=history.counts,
-            describe=paths.describe_if_plain if paths else None,
+            describe=paths.describe_for_plan if paths else None,
             no_files=NO_FILES,
             before_first=before_first,
             before_second=before_second,
