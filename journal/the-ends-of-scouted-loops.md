@@ -54,6 +54,38 @@ The middle columns had eight seeds. What counts is knowing the end. Finales of 1
 **The cost** is in the last two rows: members that end together are retired after the last task. So members of under 0.1 s for each slot get no finale.
 The first nine are in none either, since their ends show whether a turn changes the process.
 
+## Old and new in turn
+
+Three runs of each commit on an idle 32-core machine, as least / median / most, in percent. The thirteen had 5 or 6 cores each, and the four long ones shared seven.
+Every run that ended was right. The new commit also has an hour of other work on calls and start-up. The median script went from 77% to 81%, for a target of 82.
+
+| Script | `248c519b` | `8c8e6bda` |
+| --- | --- | --- |
+| `flood_frequency` | 82 / 88 / 88 | 87 / 88 / 88 |
+| `lake_particles` | 77 / 77 / 78 | 83 / 84 / 85 |
+| `overturning_threshold` | 79 / 81 / 81 | 82 / 83 / 83 |
+| `runoff_calibration` | 79 / 82 / 84 | 82 / 82 / 83 |
+| `snow_named` | 78 / 82 / 84 | 82 / 82 / 83 |
+| `soil_namelist` | under 42 / 82 / 82 | 82 / 82 / 83 |
+| `tracer_retry` | 80 / 81 / 82 | 80 / 81 / 82 |
+| `larval_drift` | 75 / 77 / 77 | 76 / 77 / 78 |
+| `surge_program` | 68 / 70 / 73 | 74 / 75 / 75 |
+| `aquifer_steady` | 71 / 73 / 75 | 73 / 74 / 76 |
+| `estuary_shell` | 61 / 63 / 65 | 60 / 61 / 64 |
+| `glacier_legs` | 63 / 68 / 70 | **under 44** in all |
+| `warming_scenarios` | 43 or less in all | 43 / 43 / 45 |
+| `structures` | 61 / 61 / 62 | 72 / 72 / 72 |
+| `climate` | under 66 twice, and 68 | 71 / 71 / 75 |
+| `chemistry` | 71 / 74 / 74 | 71 / 72 / 73 |
+| `genomics` | 76 / 78 / 78 | **73 / 75 / 75** |
+
+- **`glacier_legs` had become nearly serial**, and no test saw it. Plans had begun to describe new paths. If one then missed, the general way described the call again, and by then a new snapshot hid that a task had
+  written the folder. So the script and its scouts described one call differently. Plans now leave updated paths alone, and 3,443 of 3,449 attempts are adopted again. It was not timed anew on an idle machine.
+- **`genomics` lost 3 points**, where the list scheduler had it gain 7. The finale is the suspect. It was not traced.
+- **`chemistry` gained nothing** there, and 92 attempts were not adopted, though no wave was lost in shorter runs elsewhere. That was not traced.
+- **`warming_scenarios`** is far below its earlier 70% in both commits, with 537 attempts for 384 calls. These runs had Dask installed, which xarray imports late. That is a guess.
+- `soil_namelist`'s old stall came once, on the old commit.
+
 ## Two checks
 
 - **A wrong answer.** A task that read the permissions of an undeclared folder was adopted with whatever it had found: a scout's guess, or the mode before the script's `chmod`. Files' modes were
