@@ -37,7 +37,12 @@ EAGER_TOURS = """
                 legs.write('{"kind": "leg", "tasks": %d}\\n' % len(leg.tickets))
             original(self, host, leg, now)
 
-        tours.Tours.on_leg = on_leg
+        def unstore(*fields, original=tours.Unstore):
+            with open(os.environ["PROMISES_HISTORY"] + "/legs.jsonl", "a") as legs:
+                legs.write('{"kind": "unstore"}\\n')
+            return original(*fields)
+
+        tours.Tours.on_leg, tours.Unstore = on_leg, unstore
         tours.LEAST_CORES, tours._LEAST_LINKS_A_SECOND, tours._SHORTEST_LINK_SECONDS = 1, 1, 0.03
 """
 COUNTED_TWINS = """
@@ -50,6 +55,18 @@ COUNTED_TWINS = """
             original(self, race)
 
         twins.Twins._take_over = take_over
+"""
+EAGER_GUESSES = """
+        from tessel.core import backups
+        from tessel.core.undeclared import trust
+
+        def race(first, twin, is_backup, original=twins._Race):
+            with open(os.environ["PROMISES_HISTORY"] + "/twins.jsonl", "a") as begun:
+                begun.write('{"kind": "backup"}\\n' * is_backup)
+            return original(first, twin, is_backup)
+
+        twins._Race, backups.LEAST_SECONDS, backups._WARY_LENGTHS = race, 0.15, 1000
+        trust._CALLS = trust._DEAR_CALLS
 """
 IN_MASTER = """
     import sys
@@ -83,6 +100,9 @@ def parse():
     add("--tours", action="store_true", help="ensembles, whose members are stepped on the nodes")
     add("--ahead", action="store_true", help="loops that wait, with run-ahead")
     add("--twins", action="store_true", help="tasks write no log, and so can get twins")
+    add("--eager", action="store_true", help="with --tours and --twins: backups, and early trust")
+    add("--inside", action="store_true", help="nested calls, checkpoints, and calls of many inputs")
+    add("--starve", action="store_true", help="nodes are also starved of CPU; it needs root")
     add("--remakes", action="store_true", help="tasks are repeatable and silent, so can be remade")
     add("--local", action="store_true", help="first copies go with their nodes; no other disk does")
     add("--heads", type=int, choices=(1, 3), default=3, help="1: SQLite. 3: etcd and TLS")
@@ -95,7 +115,10 @@ def parse():
     add("--audit", nargs=2, metavar=("LABEL", "DISK"), help="with --cluster: only read this disk")
     add("--judge", nargs="+", type=Path, metavar="FOLDER", help="only judge these histories")
     add("--logs-lost", action="store_true", help="with --judge: machines were lost with their logs")
-    return parser.parse_args()
+    given = parser.parse_args()
+    if given.eager and not (given.tours and given.twins):
+        parser.error("--eager needs --tours and --twins")
+    return given
 
 
 def run_load(given, history, cluster, testbed=None):
@@ -118,12 +141,16 @@ def run_load(given, history, cluster, testbed=None):
         load.fixed["nonces"] = "unlogged"
     if given.ahead:
         load.fixed["loops"] = 8
+    if given.inside:
+        load.fixed["inside"] = 4
     if given.large or given.tours or given.twins:
         site = EAGER_MASTER + EAGER_FOLDS if given.large else IN_MASTER
         site += EAGER_TOURS * given.tours + COUNTED_TWINS * given.twins
+        site += EAGER_GUESSES * given.eager
         write_files(given.folder, {"site/sitecustomize.py": site})
         load.env["PYTHONPATH"] = str(given.folder / "site")
     wanted = set(given.only or FAULTS).difference(given.skip, DISK_LOSSES if given.local else ())
+    wanted -= set() if given.starve or given.only else {"starve_node"}
     names = [name for name in possible_faults(testbed) if name in wanted]
     # A driver that keeps losing power would otherwise repeat its first few faults.
     faults = draw_faults(names, given.faults, given.seed + 1000 * load.earlier_jobs)

@@ -8,6 +8,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -29,7 +30,9 @@ from tests.support.scripts import ONE_THREAD, ORACLE
 SCRIPTS = Path(__file__).with_name("scripts")
 TESSEL = [sys.executable, "-m", "tessel"]
 WINDOWS = [8_000, 30_000, 200_000, 768_000_000]
-_ARGUMENTS = "seed", "calls", "rings", "undeclared", "pending", "bulk", "members", "loops"
+_WEIGHTS = "rings", "undeclared", "pending", "bulk", "members", "loops", "inside"
+_ARGUMENTS = "seed", "calls", *_WEIGHTS
+_LOST = re.compile(r"lost node (\w+);")
 _MOST_UNPROVOKED_STOPS = 3
 _POLL_SECONDS = 0.05
 _LEDGER_SECONDS = 1.0
@@ -52,6 +55,7 @@ class Run:
             "PROMISES_NONCES": job.plan["nonces"],
         }
         self.folder = job.folder
+        self._losses, self._listened_at = 0, time.time()
         with open(f"{self._stem}.out", "wb") as out, open(f"{self._stem}.err", "wb") as err:
             places = {"folder": str(job.folder), "home": str(job.tessel_home)}
             job.history.note("started", job=job.name, run=number, **places)
@@ -84,10 +88,20 @@ class Run:
         }
         self.job.history.note("glimpse", **fields, **glimpse(self.folder))
 
+    def note_losses(self):
+        """Date the run's notices of lost nodes, which have no times of their own."""
+        since, self._listened_at = self._listened_at, time.time()
+        names = _LOST.findall(Path(f"{self._stem}.err").read_text(errors="replace"))
+        for name in names[self._losses :]:
+            fields = {"job": self.job.name, "run": self.number, "node": name, "since": since}
+            self.job.history.note("node lost", **fields)
+        self._losses = len(names)
+
     def end(self):
         """Let the script past its last line, wait for it, and record it. Return its status."""
         self.process.stdin.close()
         status = self.process.wait()
+        self.note_losses()
         self.job.note_end(self.number, status, self.harm)
         return status
 
@@ -179,6 +193,8 @@ class Job:
                     break
                 if self.run and self.run.has("sync") and (is_due or self.run.harm):
                     self._glimpse()
+                if self.run and is_due:
+                    self.run.note_losses()
                 if self.run is None:
                     self.start()
                 elif self.run.process.poll() is not None:

@@ -15,7 +15,8 @@ from tests.promises.scripts.marks import MARK, printed_attempts, without_nonces
 ORACLE_RUN = 0
 _RESULT = re.compile(r"result(\d+)\.bin")
 _SCRIPTS_OWN = "kept", "archive", "run/", "rows.txt"  # It may be seen writing these, as anywhere.
-_LOST = re.compile(r"lost node (\w+)")
+_ABSENCE_SECONDS = 60  # A remake stands in for this wait, so none is owed to an older loss.
+_NOTICE_SECONDS = 5  # A run may tell of a loss a little after the master has acted on it.
 _LEAST_TASK_BYTES = 108  # What a call with no arguments, inputs or outputs takes of the window.
 
 
@@ -187,13 +188,27 @@ def _revoked(job):
     return count
 
 
-def _may_remake(job):
-    """A value whose two nodes are away may be made again, by tasks that write no log.
+def _lost_two_nodes(job, start, end):
+    """Whether one run said, between those times, that it had lost two different nodes."""
+    lost = defaultdict(set)
+    for one in job.of["node lost"]:
+        if one["time"] >= start and one["since"] <= end:
+            lost[one["run"]].add(one["node"])
+    return any(len(names) >= 2 for names in lost.values())
 
-    It counts only with the same checksum, so a dated job can remake only what has no nonce.
+
+def _redone(job):
+    """Yield the tasks that ran again, but for remakes of values whose two nodes were just lost.
+
+    Only a task that writes no log can be remade. It counts only with the same checksum, so a dated
+    job can remake only what has no nonce: `one_attempt` would see any other.
     """
-    lost = {name for end in job.ended.values() for name in _LOST.findall(end["stderr"])}
-    return not job.is_logged or (job.plan["nonces"] == "dated" and len(lost) >= 2)
+    since = 0  # A reading's new batches were written after the last was asked for.
+    for view in job.of["ledger"] if job.is_logged else ():
+        span = since - _ABSENCE_SECONDS, view["time"] + _NOTICE_SECONDS
+        if not (job.plan["nonces"] == "dated" and _lost_two_nodes(job, *span)):
+            yield from (task for batch in view["batches"] for task in batch["redone"])
+        since = view["asked"]
 
 
 def no_rerun(job):
@@ -202,8 +217,7 @@ def no_rerun(job):
     if (revoked := _revoked(job)) and not job.untraced and not any(_stale(job, job.attempts)):
         yield f"{revoked} done tasks were revoked, and no attempt had read anything stale"
     done = Counter(task for _, task in _standing(job))
-    if not _may_remake(job):
-        done.update(task for batch in job.batches for task in batch["redone"])
+    done.update(_redone(job))
     if twice := sorted(task for task, count in done.items() if count > 1):
         yield f"the ledger has {len(twice)} tasks done twice: {twice[:10]}"
     if job.has_nonces:
@@ -314,6 +328,8 @@ def judge(events, *, logs_lost=False):
     counts["faults"] = counts.total()
     counts["tasks run on tours"] = sum(e["tasks"] for e in others if e["kind"] == "leg")
     counts["twins that took over"] = sum(event["kind"] == "twin" for event in others)
+    counts["backups that started"] = sum(event["kind"] == "backup" for event in others)
+    counts["tours told what not to store"] = sum(event["kind"] == "unstore" for event in others)
     disks_read = Counter(event["label"] for event in others if event["kind"] == "disk read")
     for name, own in sorted(by_job.items()):
         if not any(event["kind"] == "job" for event in own):
@@ -349,6 +365,10 @@ def _count(job):
     reports = [end["report"] for end in job.ended.values() if end["report"]]
     return {
         "calls that ran ahead, in last runs": sum(r.get("ahead: adopted", 0) for r in reports),
+        "inner calls done apart, in last runs": sum(r.get("nested: done", 0) for r in reports),
+        "starts from a checkpoint": sum(
+            end["stderr"].count("restarting from a checkpoint") for end in job.ended.values()
+        ),
         "attempts adopted": sum(_was_adopted(job, one) for one in job.attempts),
         "tasks made again": sum(len(batch["redone"]) for batch in job.batches),
         "tasks revoked": _revoked(job),

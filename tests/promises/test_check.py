@@ -269,16 +269,29 @@ def test_a_job_whose_records_are_lost_may_be_refused(events):
     assert judge(doctored)[0] == []
 
 
-@pytest.mark.parametrize(
-    ("nonces", "lost", "is_excused"),
-    [("dated", "ab", True), ("dated", "aa", False), ("random", "ab", False)],
-)
-def test_a_remake_needs_two_lost_nodes_and_tasks_with_no_log(nonces, lost, is_excused, events):
-    doctored = copy.deepcopy(events)
+REMAKES = {  # The nonces, and each loss's run, node and seconds after the remake.
+    "excused": ("dated", [(1, "a", -3), (1, "b", -2)]),
+    "logged tasks": ("random", [(1, "a", -3), (1, "b", -2)]),
+    "one node twice": ("dated", [(1, "a", -3), (1, "a", -2)]),
+    "two runs": ("dated", [(1, "a", -3), (2, "b", -2)]),
+    "long before": ("dated", [(1, "a", -100), (1, "b", -2)]),
+    "afterwards": ("dated", [(1, "a", -3), (1, "b", 20)]),
+}
+
+
+@pytest.mark.parametrize("case", REMAKES)
+def test_a_remake_needs_two_nodes_just_lost_and_tasks_with_no_log(case, events):
+    (nonces, losses), doctored = REMAKES[case], copy.deepcopy(events)
+    view = last(doctored, "ledger")
+    doctored.append(view | {"asked": view["time"], "unchanged": view["length"], "batches": []})
+    doctored.append(dict(doctored[-1]))
     add_batch(redone=[1])(doctored)
     edit("job", "nonces", lambda _: nonces)(doctored)
-    edit("ended", "stderr", lambda _: "".join(f"lost node {name};" for name in lost))(doctored)
-    assert ("no_rerun" not in {each.promise for each in judge(doctored)[0]}) == is_excused
+    for run, node, seconds in losses:
+        times = dict.fromkeys(["since", "time"], view["time"] + seconds)
+        doctored.append({"kind": "node lost", "job": view["job"], "run": run, "node": node} | times)
+    broken = {each.promise for each in judge(doctored)[0]}
+    assert ("no_rerun" not in broken) == (case == "excused")
 
 
 @pytest.mark.parametrize("name", DOCTORS)

@@ -3,7 +3,10 @@
 import contextlib
 import os
 import signal
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 from tests.promises.faults.members import back_up, bounce, corrupt, restore, wipe
 from tests.promises.faults.scripts import stop_script
@@ -41,6 +44,33 @@ def slow_node(turn):
         time.sleep(0.4)
         send(family, signal.SIGCONT)
         time.sleep(0.02)
+
+
+@fault(5, "testbed", "isolated")
+def starve_node(turn):
+    """Its own loop waits for a core, which makes it ask for patience. Only root can undo that."""
+    node = turn.node()
+    pid, cores = node.process.pid, os.sched_getaffinity(0)
+    core = {turn.pick(sorted(cores))}
+    turn.strike(node.name)
+    spin = "import time\nend = time.time() + 60\nwhile time.time() < end: pass"
+    with subprocess.Popen([sys.executable, "-c", spin]) as hog:
+        try:
+            os.sched_setaffinity(hog.pid, core)
+            os.sched_setaffinity(pid, core)
+            os.setpriority(os.PRIO_PROCESS, pid, 19)
+            if (group := Path(f"/proc/{pid}/autogroup")).exists():  # Sessions may share alike.
+                group.write_text("19")
+                turn.callback(group.write_text, "0")
+            time.sleep(4)
+            turn.linger()
+        finally:
+            hog.kill()
+    for process in node.family():  # What it has started meanwhile has inherited both.
+        with contextlib.suppress(OSError):
+            for thread in map(int, os.listdir(f"/proc/{process.pid}/task")):
+                os.setpriority(os.PRIO_PROCESS, thread, os.getpriority(os.PRIO_PROCESS, 0))
+                os.sched_setaffinity(thread, cores)
 
 
 def _lose_node_disk(turn, harm):

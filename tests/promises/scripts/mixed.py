@@ -1,7 +1,7 @@
 """An ordinary script that uses every mode on objects and files: `mixed.py SEED CALLS ...`.
 
 The further arguments weigh these among its moves: rings, undeclared files, uses of what is
-pending, what is large or long, ensembles, and loops that wait.
+pending, what is large or long, ensembles, loops that wait, and what happens inside tasks.
 
 It waits for a line of input before it ends, so that the ledger can be read while it still exists.
 """
@@ -10,11 +10,22 @@ import os
 import random
 import shutil
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
 import versions
-from marks import LONG_SECONDS, attempt, note, note_in, open_log, pack, unpack, unpack_all
+from marks import (
+    LONG_SECONDS,
+    attempt,
+    is_oracle,
+    note,
+    note_in,
+    open_log,
+    pack,
+    unpack,
+    unpack_all,
+)
 
 import tessel
 from tessel import (
@@ -236,6 +247,38 @@ def diagnose(call, total: Accumulate[dict], seen: Accumulate[list], history: Rea
     total["sum"] += (-1.1) ** (call % 97)
 
 
+@task
+def part(mark, number, seconds):
+    """It logs nothing, since an inner call that uses a file runs inline."""
+    time.sleep(seconds)
+    return array(f"{mark}+{number}", 3_000)
+
+
+@task
+def delegate(seconds, count, source):
+    """Nor may the outer task log anything."""
+    mark = unpack(source).split()[0]
+    return [part(mark, number, seconds) for number in range(count)]
+
+
+@task
+def persist(call, seconds, folder: WriteDir, source):
+    """A year that a checkpoint has lost, repeated or torn changes the truth."""
+    os.makedirs(folder, exist_ok=True)
+    mark, tape = unpack(source).split()[0], Path(folder, "tape.bin")
+    if first := len(list(Path(folder).glob("year*"))):
+        print("restarting from a checkpoint", file=sys.stderr)
+    for year in range(first, 5):
+        Path(folder, f"year{year}.bin").write_bytes(pack(f"{mark}+{year}", 1_200_000))
+        with open(tape, "ab") as file:
+            file.write(pack(f"year{year}", 200))
+        tessel.checkpoint()
+        time.sleep(0 if is_oracle() else seconds)
+    inputs = [unpack_all(path.read_bytes()) for path in sorted(Path(folder).iterdir())]
+    tape.write_bytes(pack(mark := attempt(call, inputs), 111))
+    return array(mark, 112)
+
+
 def is_rare(mark):
     """True for a quarter of the calls, whichever attempt made the mark."""
     return mark.partition(":")[2][0] in "0123"
@@ -454,10 +497,10 @@ class Program:
             grow(*self.timed(), "growing", "tape.bin")
         self.keep(load_folder(*self.timed(), "growing"))
 
-    def ensemble(self):
+    def ensemble(self, sizes=(100, 9_000, 200_000, 1_200_000), counts=(8, 20)):
         """Members whose steps are long enough for tours. Some keep their state in a file."""
-        size = self.random.choice([100, 9_000, 200_000, 1_200_000])
-        members, years = self.random.randint(8, 20), self.random.randint(4, 7)
+        size = self.random.choice(sizes)
+        members, years = self.random.randint(*counts), self.random.randint(4, 7)
         states = [combine(self.call(), 0, size, [self.take()]) for _ in range(members)]
         paths = [tessel.scratch("restart.bin") for _ in range(members // 4)]
         for path, state in zip(paths, states, strict=False):
@@ -512,6 +555,24 @@ class Program:
                     break
             print("converged", unpack(state))
 
+    def nesting(self):
+        for _ in range(self.random.randint(1, 3)):
+            parts = delegate(0 if is_oracle() else 0.2, self.random.randint(4, 12), self.take())
+            self.keep(self.combine(parts))
+
+    def checkpointing(self):
+        for _ in range(self.random.randint(2, 5)):
+            seconds, folder = self.random.choice([0.2, 0.7]), tessel.scratch()
+            self.keep(persist(self.call(), seconds, folder, self.take()))
+        self.keep(load_folder(*self.timed(), folder))
+
+    def gathering(self):
+        """One call has enough small inputs for them to be decoded in bulk."""
+        source, sizes = self.take(), self.pick([[100], [100, 900], [100] * 30 + [300_000]])
+        count = self.random.randint(64, 90)
+        parts = [combine(self.call(), 0, self.pick(sizes), [source]) for _ in range(count)]
+        self.keep(self.combine(parts))
+
     def supply(self):
         self.keep(tessel.put(array(f"supplied{self.calls}", self.size())))
         print("supplied after call", self.calls)
@@ -538,17 +599,22 @@ class Program:
                 except ValueError as error:
                     self.show("refused", error.args[0])
 
-    def run(self, calls, rings, undeclared, pending=0, bulk=0, members=0, loops=0):
+    def run(self, calls, rings, undeclared, pending=0, bulk=0, members=0, loops=0, inside=0):
         moves = [self.objects, self.chain, self.renamed, self.fan_out, self.accumulate]
         moves += [self.files, self.scratch, self.supply, self.look, self.views, self.ring]
         moves += [self.undeclared, self.pending_values, self.pending_paths]
         moves += [self.run_directory, self.rows]
         moves += [self.keep_result, self.long_tasks, self.large_sums, self.growing]
         moves += [self.ensemble, self.screening, self.sweep, self.converging]
+        moves += [self.nesting, self.checkpointing, self.gathering]
         weights = [16, 3, 4, 1, 4, 5, 2, 1, 1.5, 2, rings, undeclared]
         weights += [pending, pending, pending / 2, pending / 4]
         weights += [4 * bulk, 0.6 * bulk, 0.6 * bulk, 2 * bulk]
         weights += [members, loops / 2, loops / 4, loops / 4]
+        weights += [inside, inside, inside / 4]
+        if inside and members:  # Large states tour early while their first step awaits its turn.
+            self.keep(combine(self.call(), 8 * LONG_SECONDS, 100, []))
+            self.ensemble([300_000, 1_200_000], (30, 40))
         while self.calls < calls:
             moves[self.random.choices(range(len(moves)), weights)[0]]()
         tessel.barrier()
