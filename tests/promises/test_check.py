@@ -281,7 +281,8 @@ REMAKES = {  # The nonces, and each loss's run, node and seconds after the remak
 
 @pytest.mark.parametrize("case", REMAKES)
 def test_a_remake_needs_two_nodes_just_lost_and_tasks_with_no_log(case, events):
-    (nonces, losses), doctored = REMAKES[case], copy.deepcopy(events)
+    nonces, losses = REMAKES[case]
+    doctored = copy.deepcopy([event for event in events if event["kind"] != "node lost"])
     view = last(doctored, "ledger")
     doctored.append(view | {"asked": view["time"], "unchanged": view["length"], "batches": []})
     doctored.append(dict(doctored[-1]))
