@@ -16,8 +16,11 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Checkpoints](checkpoints.md)
 - [Calls inside a task](nested-calls.md)
 - [A plan for each calling line](a-plan-for-each-line.md)
+- [Plans for new paths, and their steps in C](plans-in-c.md)
 - [A package for retirement, and the gate inside the script](a-package-for-retirement.md)
 - [Starting and ending](starting-and-ending.md)
+- [Frames at a chunk's edge](frames-at-a-chunks-edge.md)
+- [What studies lose to a pool](what-studies-lose-to-a-pool.md)
 - [The path of a call, and a budget for it](the-path-of-a-call.md)
 - [Three million calls: memory, the window, and a resume](three-million-resumed.md)
 - [What a call costs the script](call-cost.md)
