@@ -10,7 +10,7 @@ study of 40 TB, which has a new scratch file for each step, took 139 µs and cou
 Both scripts ran as they are, with steps that slept through the loop, for 130,000 to a million calls. A timer's handler in C noted the main thread's
 stack 2,500 times a second, weighed by its CPU time. `perf` gave the shares of native code, and a build with a cycle counter around each check
 gave the guards' shares. The machine was shared, and one run varied by a fifth. So most gains below are differences between profiles, scaled by
-functions that had not changed, and are good to about a third of their size. The last table is from an idle machine.
+functions that had not changed, and are good to about a third of their size. The totals are from another machine.
 
 The ensemble's call took 28 µs there. Other threads added 1.7, and the collector under 1. So nothing competes much with submission: tasks retire in
 program order, and few have by then. The cost at a million calls was the same, but for 0.7 µs of zlib for the log of copies.
@@ -40,7 +40,23 @@ refused, with the advice to use `==`, where it was true. To keep that would cost
 
 ## All together
 
-See [the manual](../docs/performance.md#what-a-call-costs).
+Three runs in turn with `248c519b`, on 32 cores, in the order of the runs. The host held the cores back for 100 to 200 s in each of the first two pairs, and
+not in the third. The figures are the script's CPU µs to submit a call. The first three rows ran side by side, and then all the cases.
+
+| Script | Before | After |
+| --- | --- | --- |
+| The ensemble, 260,000 calls | 62 / 63 / 46 | 58 / 40 / 37 |
+| The same, with `stack`'s imports | 105 / 111 / 77 | 74 / 46 / 48 |
+| The study of 40 TB, 108,000 calls | 203 / 207 / 146 | 108 / 79 / 81 |
+| `tiny` | 22 / 24 / 14 | 21 / 22 / 13 |
+| `loop` | 63 / 91 / 60 | 73 / 79 / 70 |
+| `study` | 52 / 64 / 57 | 62 / 62 / 61 |
+| `stack` | 167 / 165 / 113 | 132 / 134 / 117 |
+| `kept` | 223 / 256 / 188 | 216 / 220 / 184 |
+| `namelist` | 2,841 / 3,343 / 2,262 | 3,107 / 3,523 / 3,158 |
+
+In the quiet pair the three long loops gained 19%, 37% and 45%. **The short cases show no gain, and every aim is missed.** `namelist` was slower in all three
+pairs, and `loop` and `study` in two, though they enter no more frames. The newer commit has other changes too, and the cause was not found.
 
 ## What stands in the way
 
