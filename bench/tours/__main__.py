@@ -262,7 +262,7 @@ def main():
             head.wait()
     if options.keep and options.kill_at:
         shutil.rmtree(saved, ignore_errors=True)
-        live.rename(saved)
+        shutil.copytree(live, saved)  # A job would follow a folder that was renamed.
 
 
 main()
