@@ -45,3 +45,18 @@ would take a second, plain path for small files beside the general one.
   one thing to `objects/sharing` too. `tessel.put` avoids all of it. Its 400 calls take 2.7 times their control's time, while `records` takes 1.4 and `frame` 1.3.
 - **N calls that each take the same N futures** still make N² inputs. The script could gather them in a task of its own. But a member that is also
   passed by itself would then meet its own copy, as in `update(members[m], members)`, and scripts that are right today could be refused.
+
+## Later: five scripts beside their controls
+
+These are single runs on two nodes of eight slots and four cores. The target is 1.5 times the control.
+
+| Script | Seconds | Its control | Ratio |
+| --- | --- | --- | --- |
+| `lookup` | 6.7 | 2.5 | 2.7 |
+| `records` | 3.7 | 2.5 | 1.5 |
+| `frame` | 4.5 | 3.3 | 1.3 |
+| `everyone` | 9.6 | 4.8 | 2.0 |
+| 3,000 samples with a folder and two small files each, against passing values | 11.4 | 1.5 | 7.7 |
+
+`everyone` took 15.7 s once [inputs were decoded in bulk](no-tail.md#later-inputs-in-bulk). Since then a worker keeps the last many atoms that came in a message, for as long as
+the bytes are equal, and the script no longer builds a tuple for each input of each call. It still has N² edges. The script's walk asks Python about each future, and the master copies each value into each unit.

@@ -47,3 +47,26 @@ Results of 2 kB, on three real nodes and four cores; three runs each, in turn, i
 
 The target for 400,000 was 5 s. For the script, the bytes cross TLS, the master's disk and the decoder one after another. For a task, about half is the
 worker's: it decodes 400,000 inputs, and encodes them twice more to check that they are unchanged. A quarter is the script's walk over the list of futures.
+
+## Later: inputs in bulk
+
+Each input of a task had an object of its own to watch it, and the list around them was encoded twice. The script decoded one batch of a sync before it asked for the next.
+
+| Change | What it is for |
+| --- | --- |
+| From 64 inputs on, atoms and modest arrays are read an extent at a time, and kept in one table (`Simple`, in `worker/versions.py`). Each array's checksum, shape and type are still compared afterwards | The worker, which took 25 µs an input and now takes 8 |
+| The list that holds them is compared by address | A fifth of those 25 µs |
+| The search for fields with modes passes over a list of pending results | A third of the script's part |
+| A `Fetch` names the next batch, and the master gets that from the nodes while the script decodes | The script, which waited for two thirds of the time |
+
+Those shares are from profiles. The changes were timed only together, on three real nodes and four cores, and not in turn with the code before them:
+
+| 400,000 results of 2 kB | Before, in the table above | Now, two runs | Target |
+| --- | --- | --- | --- |
+| To the script | 6.0 to 7.7 s | 4.3 and 4.1 s | 5 s |
+| To one task | 9.3 to 10.4 s | 5.3 and 4.6 s | 5 s |
+
+For a task, the script's walk takes 1 s and the worker 3, one after the other. Results that are dicts or tuples still go one by one.
+
+**A mistake on the way.** A local variable held the task's arguments while their references were counted. So a task that returned its list seemed to have kept nothing, and the script got a copy.
+No test had 64 inputs and did that. Running the cases about sharing with the threshold set to 1 found it.

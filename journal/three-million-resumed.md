@@ -62,3 +62,26 @@ their results, which is now in C. Members with one or two steps left are too sho
 **When all nodes were lost at once**, since the model had been starved of CPU, the master was still stuck three minutes later. Remakes scanned every version once for each lost node, all in one tick.
 That is now one scan for all, and none if most of the job's data is away. With `--blackout-at 100`, 85% of the slots were busy again 95 s after the nodes came back. The model had a quarter of a core then,
 and that run was stopped before its answer.
+
+## Later: one ledger, resumed many times
+
+`--keep DIR` keeps a killed job with its nodes' store. The job had 400 modelled nodes and steps of 11 s, and had lost its nodes once. Each figure is from one run, on four cores.
+
+| | 80% of the steps done, on 248c519b | The same, now | 90% done, now |
+| --- | --- | --- | --- |
+| First call | 9.6 s | | |
+| From the first call to the last | 93 s | 77 s | 71 s |
+| 95% of the slots busy | 54 s | 44 s | 60 to 70 s: 84% at 50 s, and 92% at 60 |
+
+So the target of 60 s holds at 80%, and is just missed at 90%. The gain includes that of cheaper calls in the script. The master is at a whole core until the slots are full.
+
+| The master's CPU time, old and new in turn on a busy machine | 248c519b | With `core/resume/_records.c`, and no reads of empty columns |
+| --- | --- | --- |
+| Until the first call | 8.8 and 9.3 s | 6.5 and 6.3 s |
+| To take in a call, over the first 300,000 | 11.8 and 12.1 µs | 11.2 and 9.4 µs |
+
+**What stands in the way.** The profile is flat. Of the master's first 50 s, loading took a sixth, and taking in calls a third: a third of that to skip them, and nearly as much to follow their undeclared reads.
+The rest is the ordinary work of 400 sessions, and of chains too short to tour well. So to start the script during the loading would gain little: the master could not catch up.
+Slots can be fed sooner only from calls that the last run stored, which is still not built.
+
+After the slots had emptied, the last steps took another 60 s. That was not traced.
