@@ -84,4 +84,5 @@ So the target of 60 s holds at 80%, and is just missed at 90%. The gain includes
 The rest is the ordinary work of 400 sessions, and of chains too short to tour well. So to start the script during the loading would gain little: the master could not catch up.
 Slots can be fed sooner only from calls that the last run stored, which is still not built.
 
-After the slots had emptied, the last steps took another 60 s. That was not traced.
+At 80%, the answer was right on 248c519b, and with the C loops, in a run that a busy machine slowed. The two runs of the last columns were stopped before their answers:
+one to make the later ledger, and the other by a time limit, at about 180 s, when under 1% of the slots were busy. On 248c519b too the last steps came 60 s after most. That was not traced.
