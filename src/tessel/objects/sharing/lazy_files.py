@@ -6,6 +6,7 @@ again, which gives the same only as long as the file does.
 
 import functools
 import itertools
+import math
 import os
 import posix
 import sys
@@ -22,6 +23,7 @@ from tessel.values.errors import Unfit, met
 
 Refuse = Callable[[Unfit, int], None]
 _ACQUIRE = "_acquire_with_cache_info"  # All of a manager's reads begin here.
+_MOST_CHUNKS = 1024  # Of an array whose chunks are each stamped, as a call first gets it.
 
 
 def note_call(site: Site, objects: Sequence[Any], refuse: Refuse) -> None:
@@ -33,7 +35,7 @@ def note_call(site: Site, objects: Sequence[Any], refuse: Refuse) -> None:
         guard.sites[site.number] = site
     for array in _cached_zarr_arrays(objects):
         if id(array) not in _stored and _stamp_of(folder := _folder_of(array)):
-            _stored[id(array)] = _Stored(folder, refuse)
+            _stored[id(array)] = _Stored(folder, _all_chunks(array), refuse)
             weakref.finalize(array, _stored.pop, id(array))
         if stored := _stored.get(id(array)):
             stored.find_change()
@@ -66,14 +68,21 @@ class _Guard:
 
 
 class _Stored:
-    """The folder of a Zarr array. Its stamp does not show chunks that lie further down."""
+    """The folder of a Zarr array. Its stamp does not show chunks that lie further down.
 
-    def __init__(self, folder: str, refuse: Refuse) -> None:
+    An append changes that stamp. It is harmless if each of the array's own `chunks` is as it was.
+    """
+
+    def __init__(self, folder: str, chunks: Iterable[str], refuse: Refuse) -> None:
         self.sites: dict[int, Site] = {}
         self._folder, self._refuse = folder, refuse
         self._stamp, self._since = _stamp_of(folder), time.time_ns()
+        self._chunks = {path: _stamp_of(path) for path in (f"{folder}/{name}" for name in chunks)}
 
     def find_change(self, chunks: Iterable[str] = ()) -> Unfit | None:
+        may_have_grown = self._chunks and (now := _stamp_of(self._folder)) != self._stamp
+        if may_have_grown and all(_stamp_of(path) == then for path, then in self._chunks.items()):
+            self._stamp = now
         stamps = filter(None, (_stamp_of(f"{self._folder}/{name}") for name in chunks))
         if _stamp_of(self._folder) == self._stamp and all(e[-1] < self._since for e in stamps):
             return None
@@ -119,10 +128,28 @@ def _folder_of(array: Any) -> str:
     return os.path.abspath(f"{root}/{array.path}") if root else ""
 
 
+def _all_chunks(array: Any) -> Iterable[str]:
+    """Return none if they are too many, or under Zarr 2, whose copies read their shape again."""
+    if not hasattr(array, "metadata"):
+        return ()
+    try:
+        axes = zip(array.shape, _chunk_shape(array), strict=True)
+    except NotImplementedError:  # Its chunks differ in size.
+        return ()
+    counts = [-(-length // max(size, 1)) for length, size in axes]
+    if math.prod(counts) > _MOST_CHUNKS:
+        return ()
+    return map(array.metadata.encode_chunk_key, itertools.product(*map(range, counts)))
+
+
+def _chunk_shape(array: Any) -> Sequence[int]:
+    """Return the shape of what one file holds."""
+    return tuple(getattr(array, "shards", None) or array.chunks)
+
+
 def _chunks_at(array: Any, index: tuple[Any, ...]) -> Iterable[str]:
     """Return the names of the files that a read may use."""
-    sizes = getattr(array, "shards", None) or array.chunks
-    axes = zip(array.shape, index, sizes, strict=True)
+    axes = zip(array.shape, index, _chunk_shape(array), strict=True)
     numbers = (np.unique(np.arange(length)[part] // size).tolist() for length, part, size in axes)
     if hasattr(array, "metadata"):
         return map(array.metadata.encode_chunk_key, itertools.product(*numbers))

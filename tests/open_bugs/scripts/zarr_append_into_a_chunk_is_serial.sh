@@ -1,13 +1,13 @@
 #: Hangs, crashes, stopped jobs and slowness
-#: The script appends to a Zarr store, of which calls get an earlier, lazy dataset. The run starts again with all calls in the
-#: script, and a notebook's cell fails, though no old item has changed. Call `load()` on the dataset.
+#: The script appends to a Zarr store, of which calls get an earlier, lazy dataset. The append fills up a chunk, or the array has over 1,024,
+#: or the library is Zarr 2. The run starts again with all calls in the script, and a notebook's cell fails. Call `load()` on the dataset.
 #: Shows: in the script: [1-9]
 . "$(dirname "$0")/job.bash"
 "$PYTHON" -c 'import xarray, zarr' || needs "xarray and Zarr"
 cat > s.py <<P
 import os, sys, numpy as np, xarray as xr, tessel
 def year(value): return xr.Dataset({"tas": (("t", "x"), np.full((2, 6), value))})
-year(0.0).to_zarr("f.zarr", consolidated=False)
+year(0.0).to_zarr("f.zarr", consolidated=False, encoding={"tas": {"chunks": (8, 6)}})
 spin_up = xr.open_dataset("f.zarr", engine="zarr", consolidated=False)${CONTROL:+.load()}
 @tessel.task
 def run(spin_up, member): return float(spin_up.tas.isel(t=-1).mean()) + member, os.getpid()
