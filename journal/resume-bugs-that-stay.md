@@ -13,6 +13,18 @@ Each patch was one or two lines. Each made its entry in `tests/open_bugs` right,
 The first needs each cell's files to be a transaction of their own. The second needs a finished job to keep another environment's
 results, for a run that cannot be told from a new job. Both are new mechanisms, and neither was built.
 
+The last was [mended in a narrower way](bugs/tidying-resume-discarded-done-steps.md).
+
+## A restart while lines are ahead
+
+Three more ways to mend `restart_undoes_finished_cells` were weighed against the code. None was run.
+
+| Way | Why not |
+| --- | --- |
+| At shutdown, cancel the calls and go back as an interrupt does, and then commit. | What later calls and cells wrote is moved into the job's folder, which the commit removes. Today all of that can be resumed. |
+| The next kernel keeps the paths that only earlier cells changed. | The log has only a path's first change, and a first run does not note that a new file has gone. So a later append or removal would be kept, without the update that it records. |
+| The same, by the second log, which has every change since a call. | Its records go as tasks end, and none is made while no task is pending. It would serve only a cell whose first call is unfinished. |
+
 ## A refused script's pools
 
 `refusal_waits_for_a_pool` was reproduced, and no patch was run. Python joins a pool's threads after any error, and nothing tells work that waits for a

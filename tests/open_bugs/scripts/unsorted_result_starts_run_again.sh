@@ -10,4 +10,5 @@ largest = tessel.task(lambda A: A.max())(A)
 print(tessel.task(lambda A: A @ [1, 1, 1])(A), largest)
 P
 finishes job.py > ../out 2> ../err
+grep -q '^\[0\.\]' ../out || verdict 1 "another answer than line by line: $(cat ../out)"
 verdict "$(grep -c 'starts again' ../err)" "the run started again"

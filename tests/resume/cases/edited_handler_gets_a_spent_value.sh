@@ -1,8 +1,5 @@
-#: Correct scripts that are refused
-#: If an edit makes an `except` block read a freed value that comes out differently when it is made again, each resume
-#: stops. Read it outside the block, or add `--fresh`.
-#: Shows: (?s)FAULT: resume 2 ended with 1.*add --fresh
-. "$(dirname "$0")/job.bash"
+# An edit makes an `except` block, which every run enters, read a freed state that cannot be made again. The job still finishes.
+. "$(dirname "$0")/../../open_bugs/scripts/job.bash"
 cat > job.py <<P
 import os, numpy as np, tessel
 @tessel.task
