@@ -82,7 +82,8 @@ Every run that ended was right. The new commit also has an hour of other work on
 - **`glacier_legs` had become nearly serial**, and no test saw it. Plans had begun to describe new paths. If one then missed, the general way described the call again, and by then a new snapshot hid that a task had
   written the folder. So the script and its scouts described one call differently. Plans now leave updated paths alone, and 3,443 of 3,449 attempts are adopted again. It was not timed anew on an idle machine.
 - **`genomics` lost 3 points**, where the list scheduler had it gain 7. The finale is the suspect. It was not traced.
-- **`chemistry` gained nothing** there, and 92 attempts were not adopted, though no wave was lost in shorter runs elsewhere. That was not traced.
+- **`chemistry` gained nothing** there, and 92 attempts were not adopted. Its first wave is now kept, but the first call of the outer loop's third turn misses, which costs a later one.
+  The shorter runs above had only two such turns. A spine rolls its files back at the end of an outer turn, and that probably undoes its clearing away of the output. Clearing it again there was not tried.
 - **`warming_scenarios`** is far below its earlier 70% in both commits, with 537 attempts for 384 calls. These runs had Dask installed, which xarray imports late. That is a guess.
 - `soil_namelist`'s old stall came once, on the old commit.
 
