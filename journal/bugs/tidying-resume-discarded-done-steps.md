@@ -10,5 +10,5 @@
 - **Since:** A tester put a whole ensemble in an `except` block, and after an edit every resume stopped. A handler now protects only
   calls from before it began. That left a read which an edit has put in a handler that every run enters.
 - **Since then:** After an edit, an `except` block protects nothing if it goes on with its `for` loop, and the run has made no call inside any `try` with
-  an `except` (`usercode/detours.py`). It then counts as an `if` does: if only this run enters it, the steps are done anew in vain. Any other handler, and any in a notebook, still stops.
+  an `except` (`usercode/detours.py`). It then counts as an `if` does: if only this run enters it, the steps are done anew in vain. Any other handler, and any in a notebook, still stops: `handler_wants_a_spent_value`.
   The tests are `edited_handler_gets_a_spent_value.sh` and `edited_tidying_keeps_done_steps.sh`.
