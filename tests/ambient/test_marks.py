@@ -13,6 +13,7 @@ import pytest
 
 from tessel.ambient.installed._inventory import Marks
 from tessel.ambient.installed.freezing import Freezer
+from tessel.system.memory_files import memory_file
 from tessel.values import pages, tracker
 
 VALUES = [object() for _ in range(12)]  # They stay alive, so no address recurs.
@@ -206,7 +207,7 @@ def test_an_arrays_last_byte_counts_and_the_next_does_not(dtype):
 
 
 def test_an_array_in_shared_memory_is_never_frozen(freeze):
-    file = os.memfd_create("cells")
+    file = memory_file(b"cells")
     os.ftruncate(file, 2**16)
     marks = marked([np.frombuffer(mmap.mmap(file, 2**16))])
     freeze(marks)
