@@ -42,6 +42,18 @@ def test_a_replay_finds_its_logs_on_its_node(story, monkeypatch):
     assert story.tally["gathered"] > len(late) and len({want.extent.pack for want in late}) <= 1
 
 
+def test_a_replay_finds_its_logs_though_the_grant_has_left_their_node(story, monkeypatch):
+    lacked, world = begin_with_a_sum(story, monkeypatch), story.world
+    assert world.clock.run_until(lambda: story.tally["gathered"], 1000)
+    gatherer = world.run.master.dispatcher._gatherer
+    host = gatherer._host
+    others = {name: world.cores for name in world.nodes if name != host.member.name}
+    world.run.do(lambda: world.run.take_grant(others))
+    story.finish()
+    (late,) = lacked
+    assert gatherer._host is host and len({want.extent.pack for want in late}) <= 1
+
+
 def test_a_replay_runs_though_the_gathering_node_dies(story, monkeypatch):
     lacked, world = begin_with_a_sum(story, monkeypatch), story.world
     assert world.clock.run_until(lambda: story.tally["gathered"], 1000)

@@ -55,11 +55,12 @@ def sums(seed, *, count=1, awkward=(), late=0.1, kept=0.0, varies=False):
     return Program([*script.steps, ("sync", synced)], 10**9, varies=varies)
 
 
-def play_calmly(program, folder):
+def play_calmly(program, folder, meanwhile=lambda world: None):
     with scaled_down():
         world = World(0, folder, nodes=4, cores=2)
         world.store_bytes, world.program = 10**9, program
         world.start_run()
+        world.clock.after(2, lambda: meanwhile(world))
         assert world.clock.run_until(lambda: world.run.finished, 100)
         world.checker.finished(world.run)
 
@@ -80,6 +81,21 @@ def test_the_promises_hold_with_sweeps(first, tally, tmp_path):
 def test_waiting_replays_go_in_one_sweep(tally, tmp_path):
     play_calmly(sums(0, late=0), tmp_path)
     assert tally == {"sweeps": 1, "swept": BATCHES}
+
+
+def test_a_sweep_goes_through_homes_that_the_grant_has_left(monkeypatch, tmp_path):
+    def lay_out(self, stretch, lay_out=sweeps.Sweeps._lay_out):
+        seen.update(host.member.name for _, host in stretch)
+        return lay_out(self, stretch)
+
+    def shrink(world):
+        assert not seen
+        world.run.do(lambda: world.run.take_grant({"0": 2}))
+
+    seen = set()
+    monkeypatch.setattr(sweeps.Sweeps, "_lay_out", lay_out)
+    play_calmly(sums(0, late=0), tmp_path, shrink)
+    assert len(seen) == 4
 
 
 @pytest.mark.parametrize(("count", "length"), [(3, 1), (25, 4)])

@@ -31,6 +31,11 @@ class Gatherer:
         self._extents: deque[int] = deque()  # That it has been sent for. Some may be dead.
         self._bytes = 0
 
+    @property
+    def hosts(self) -> set[Host]:
+        """The node on which logs wait, if there is one."""
+        return {self._host} if self._host and self._extents else set()
+
     def add_kind(self) -> None:
         if self._graph.kinds[-1].name == REPLAY:
             self._replays.add(len(self._graph.kinds) - 1)
