@@ -83,26 +83,36 @@ def interrupt(frame, event, _):
             signal.raise_signal(signal.SIGINT)
 
 signal.signal(signal.SIGINT, signal.default_int_handler)
-for point in itertools.count():
+first, step = int(sys.argv[1]), int(sys.argv[2])
+for point in itertools.count(first, step):
     begin(path := f"log{point}")
     left, has_begun = point, False
     with open(path, "a") as file:
-        file.fileno() if sys.argv[1:] else None
+        file.fileno() if sys.argv[3] == "on disk" else None
         file.write("second ")
         try:
             sys.setprofile(interrupt)
             file.flush()
             sys.setprofile(None)
         except KeyboardInterrupt:
-            pass
+            print("interrupted", end=": ")
     print(Path(path).read_text())
     if left >= 0:
         break
 """
 
 
-@pytest.mark.parametrize("args", [[], ["on disk"]])
-def test_so_it_is_wherever_the_signal_comes(cluster, tmp_path, args):
+#: How many cases share the points, in turn. A write to a pending path has hundreds of them.
+STEPS = {"pending": 8, "on disk": 1}
+
+
+@pytest.mark.parametrize(
+    ("where", "first"), [(where, first) for where, step in STEPS.items() for first in range(step)]
+)
+def test_so_it_is_wherever_the_signal_comes(cluster, tmp_path, where, first):
     write_files(tmp_path, {SCRIPT: ANYWHERE})
-    texts = (outcome := cluster.runner.run(tmp_path, args=args)).stdout.splitlines()
-    assert (outcome.status, set(texts)) == (0, {"first second "}) and texts[2:], str(outcome)
+    outcome = cluster.runner.run(tmp_path, args=[str(first), str(STEPS[where]), where])
+    assert outcome.status == 0, str(outcome)
+    *texts, past_the_last_point = outcome.stdout.splitlines()
+    assert set(texts) == {"interrupted: first second "} and texts[1:], str(outcome)
+    assert past_the_last_point == "first second ", str(outcome)
