@@ -170,4 +170,6 @@ def test_advised_change_does_not_wait(loop, cluster, tmp_path):
     files = {SCRIPT: script(loop)}
     expected, actual = run_with_oracle(cluster.runner, tmp_path, files, args=["3"])
     assert_same(expected, actual)
-    assert SCRIPT not in actual.stderr
+    # A run that takes 5 s ends by naming its worst limit other than a wait, with no remedy.
+    lines = [line for line in actual.stderr.splitlines() if not line.endswith("slots' time)")]
+    assert not [line for line in lines if SCRIPT in line], actual.stderr
