@@ -2,6 +2,7 @@
 
 import ast
 import inspect
+import re
 import textwrap
 import types
 
@@ -16,7 +17,7 @@ from tessel.script.submit import Submitter
 from tessel.usercode.sites import Sites
 from tessel.values._guard import Guard, directory
 from tessel.values.calls import PackedTask
-from tests.support.scripts import write_files
+from tests.support.scripts import NO_SCOUTS, ORACLE, assert_same, write_files
 
 #: Each function with the number of its conditions and calls, and the one that stands in for it.
 SKIPPED = [
@@ -209,3 +210,96 @@ def test_plans_send_the_very_calls_that_the_general_way_does(cluster, tmp_path):
         assert (int(unplanned) < 75) == (way == "planned"), unplanned
         printed.append(calls)
     assert printed[0] == printed[1] and int(printed[0].split()[-2]) > 220
+
+
+MISSES = """
+import os, re, sys
+from pathlib import Path
+from tessel import ReadFile, ReadWriteDir, ReadWriteFile, WriteFile, barrier, task
+
+def watch():
+    from tessel.client.link import Link
+    from tessel.paths.repeats import SitesPaths
+    from tessel.script.calls import Caller
+
+    take_batch, describe = Link._take_batch, SitesPaths.describe_for_plan
+
+    def note_batch(self):
+        messages = take_batch(self)
+        sent.extend(call[1:] for each in messages for call in getattr(each, "calls", ()))
+        return messages
+
+    def describe_and_miss(*args):
+        describe(*args)
+        missed.append(True)
+
+    Link._take_batch, SitesPaths.describe_for_plan = note_batch, describe_and_miss
+    if WAY == "general":
+        Caller._plan = lambda self, line: None
+
+sent, missed = [], []
+if WAY != "oracle":
+    watch()
+
+@task
+def in_folder(year, folder: ReadWriteDir):
+    Path(folder, "state").write_text(Path(folder, "state").read_text() + str(year))
+
+@task
+def update(year, path: ReadWriteFile):
+    Path(path).write_text(Path(path).read_text() + str(year))
+
+@task
+def write(year, path: WriteFile):
+    Path(path).write_text(str(year))
+
+@task
+def rewrite(year, new: WriteFile, old: ReadFile):
+    Path(new).write_text(Path(old).read_text() + str(year))
+
+members = [f"m{number}" for number in range(6)]
+names = "run/state", "updated", "linked", "held", "both"
+files = [f"{m}/{name}" for m in members for name in names]
+for name in files:
+    os.makedirs(os.path.dirname(name), exist_ok=True)
+    Path(name).write_text("begun")
+for m in members:
+    os.link(f"{m}/linked", f"{m}/twin")
+held = [open(f"{m}/held") for m in members]
+for year in range(3):
+    for m in members:
+        in_folder(year, f"{m}/run")
+    for m in members:
+        update(year, f"{m}/updated")
+    for m in members:
+        write(year, f"{m}/linked")
+    for m in members:
+        write(year, f"{m}/held")
+    for m in members:
+        rewrite(year, f"{m}/both", f"{m}/both")
+    barrier()
+    for m, file in zip(members, held):
+        file.seek(0)
+        print(file.read(), Path(m, "twin").read_text())
+    for name in files:
+        with open(name, "a") as file:
+            file.write("edited")
+marks = "".join(re.findall("<replacing (.)>", repr(sent)))
+print(f"misses {len(missed)} marks {marks}", file=sys.stderr)
+"""
+
+
+def test_a_call_whose_plan_misses_still_knows_that_it_replaces_an_output(cluster, tmp_path):
+    """Its paths are then described twice. A scout and the script would otherwise disagree."""
+    outcomes = []
+    for way in "oracle", "general", "planned":
+        write_files(tmp_path, {"script.py": f"WAY = {way!r}{MISSES}"})
+        (folder := tmp_path / way).mkdir()
+        runner = ORACLE if way == "oracle" else cluster.runner
+        outcomes.append(runner.run(folder, "../script.py", env=NO_SCOUTS))
+        assert outcomes[-1].status == 0, str(outcomes[-1])
+        assert_same(outcomes[0], outcomes[-1])
+    general, planned = (re.search("misses (.*) marks (.*)", each.stderr) for each in outcomes[1:])
+    assert int(general[1]) == 0 and int(planned[1]) > 30
+    assert [int(digit) & 1 for digit in general[2]] == [0] * 30 + [1] * 60
+    assert planned[2] == general[2]

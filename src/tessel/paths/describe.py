@@ -174,6 +174,7 @@ class Describer:
         self._linked: list[str] = []
         self._sides: list[object] = []
         self._lacking: dict[str, int] = {}  # See `_new_folders`.
+        self._replaced: tuple[int, set[str]] = 0, set()  # A call, and the outputs that it replaces.
         self._placed: set[str] = set()  # Where the script's operations may have set permissions.
         self._matched: list[tuple[str, int]] = []  # What the call's patterns need, with modes.
         self._writes: list[tuple[Name, int]] = []
@@ -633,6 +634,14 @@ class Describer:
             path in self.forgotten and path not in self._snapshots.known
         )
 
+    def _is_tasks_output(self, path: str) -> bool:
+        """Say the same if a call is described again, though a new snapshot may hide it by then."""
+        if self._replaced[0] != (ticket := self._link.next_ticket):
+            self._replaced = ticket, set()
+        if (snapshot := self._snapshots.known.get(path)) and snapshot.version > 0:
+            self._replaced[1].add(path)
+        return path in self._replaced[1]
+
     def _mode_on_disk(self, mode: int, name: Name) -> int | None:
         """Adjust a mode to what is at a path that is not pending. None for a device."""
         path = name.real
@@ -648,7 +657,7 @@ class Describer:
             return None
         refuse_placeholder(path, [("", kind, 0)])
         if mode & WRITE:
-            if (snapshot := self._snapshots.known.get(path)) and snapshot.version > 0:
+            if self._is_tasks_output(path):
                 mode |= REPLACES
             if S_ISREG(kind) and not mode & READ:
                 mode |= OCCUPIED
