@@ -601,3 +601,49 @@ The load makes no nested calls and no checkpoints. Scripts written by hand were 
 | One output name for all members | 8 | A killed node | Right, but run-ahead gave at most one of the 32 calls |
 | `--keep-going` | 11 | None | Five left a wrong file or refused the resume, at 46930587: an unclosed file, a generator's `finally`, `sys.excepthook`, `__del__`, and a piped child |
 | Interrupts in a notebook | 8 | None | Two, during the first call, made the kernel hang, at 70edff9e |
+
+## The closing check of 0.5.0
+
+A model-run checker that had written none of the code ran it as root, five runs at a time on twelve shared cores, at a load of 140 to 260. No seed was run twice.
+**586 faults gave no wrong answer and no loss, but two runs of eight were not clean.**
+
+Each had `--slots 4`. The first six had `--lanes 5 --users 2`, and jobs of 500 calls, or 800 with `--inside`. *All* stands for `--tours --ahead --twins`, and *new* for `--eager --inside --starve`.
+
+| Seed | Code | Heads | Options | Faults | Jobs | Toured | Ran ahead | Twins that won | Seconds | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 411 | 1522b3cd | 3 | All, new | 109 | 21 | 6,560 | 2,250 | 14 | 1,004 | |
+| 412 | 1522b3cd | 1 | All, new | 106 | 27 | 8,001 | 2,973 | 6 | 1,062 | |
+| 413 | 1522b3cd | 3 | All, `--undeclared` | 105 | 22 | 2,206 | 3,125 | 7 | 954 | AA, AB |
+| 414 | 1522b3cd | 1 | `--tours --inside --starve --large` | 53 of 105 | 16 | 1,336 | 42 | 0 | 587 | AC |
+| 415 | 1522b3cd | 1 | All, `--power ext4` | 107 | 13 | 1,262 | 909 | 6 | 784 | |
+| 416 | 1522b3cd | 1 | As 414, to make up its faults | 62 | 17 | 1,524 | 48 | 0 | 514 | |
+| 417 | 3b2b359d | 1 | `--ahead --twins --only kill_two_nodes --longest 30` | 14 | 9 | 0 | 2,147 | 2 | 160 | |
+| 418 | 3b2b359d | 1 | All, `--eager --inside --only starve_node kill_node kill_script` | 30 | 2 | 1,171 | 338 | 0 | 90 | |
+
+Seeds 401 to 405 had 147 more faults, and were clean. They ran on 966655b0 while the new options were being written.
+
+| | What happened | Cause | Outcome |
+| --- | --- | --- | --- |
+| AA | `no_rerun`: two done tasks were revoked, and no attempt had read anything stale. | The check's own. The run named the stale undeclared read. With `--ahead` a discarded attempt leaves no trace, so the rule cannot see it. | The rule is unchanged, so these options may break it again. |
+| AB | The same for 22 tasks, with no notice. Values, output and files were right. | **Not established.** By their numbers, they were the helpers that apply an `Accumulate`. The report says that ten adopted attempts were taken back, which is silent if a scout's guess was stale, and takes their readers too. We did not find which read that was. | Open. |
+| AC | `harm_telling_trial` saw no trial to strike, which ended the run. The study found the dependence, and stopped with its advice, which five more lines flag. | Probably the check's own. It can strike only the second call's trial. Two nodes were lost meanwhile, so the first call may have run again in a used worker, and given the verdict. | The assertion is unchanged. |
+
+### The excuse for remakes was too wide
+
+Since W, `no_rerun` passed every rerun in a job with dated nonces, if its runs had named two lost nodes at any time. That is true of many jobs under this load, even where the
+losses were minutes apart, in different runs, or after the rerun. Now one run must have lost both between a minute before the rerun and 5 s after it.
+That is still wider than the manual: the record does not say whether those two nodes held the value. No run here had a remake, so only doctored histories have tried the new rule.
+
+### What the load now reaches
+
+| Mechanism | In the eight runs | What it took |
+| --- | --- | --- |
+| Nested calls | 1,579 done apart | The outer task may log nothing. At first it did, and every call ran inline. |
+| Checkpoints | 72 starts from one | |
+| Backups in the drain | 98 started | Lower thresholds of cores and seconds |
+| Large states that tour early | 239 `Unstore` orders | Trust after 16 calls, and a long task before the ensemble. Before those there were none. |
+| 64 small inputs or more | Not counted | |
+| A starved node | 14 faults | Whether it asked for patience is not recorded. |
+| Loading records in C | Every resume | |
+
+Not covered: these at their real thresholds, how often an inner call runs, anchors, `--keep-going`, accounts, `--local`, XFS and separate machines.
