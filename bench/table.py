@@ -104,7 +104,9 @@ def _under(usual: Workload, label: str, *up_options: str) -> Workload:
 
 # fmt: off
 _FLAT = Workload("flat", "flat", 100_000, "N independent tiny tasks, and one sync of them all")
-_ROUNDTRIP = Workload("roundtrip", "roundtrip", 500, "one task and its sync, N times")
+# With run-ahead, most results would be there before their calls, and no trip would be timed.
+_ROUNDTRIP = Workload("roundtrip", "roundtrip", 500, "one task and its sync, N times",
+                      {"runs_ahead": False})
 _OUTPUTS = Workload("outputs-objects", "outputs", 200, "N outputs of 13 MB, as objects",
                     {"output_bytes": 13_000_000, "as_files": False}, drivers.beside_disk)
 _BACKLOG = Workload("backlog", "members", 3_000_000, "N member-major calls that cannot run yet",

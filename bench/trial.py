@@ -120,6 +120,8 @@ class Trial:
         # A task gets one math-library thread, and float results depend on the number.
         variables |= {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
         variables |= {"TESSEL_HOME": str(self.folder / "home"), "TESSEL_CLUSTER": ""}
+        if not settings.get("runs_ahead", True):
+            variables["TESSEL_AHEAD"] = "0"
         with (
             (self.folder / "stdout").open("wb") as stdout,
             (self.folder / "stderr").open("wb") as stderr,
