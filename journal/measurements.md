@@ -257,3 +257,311 @@ Rules were timed singly, on a busy machine, or not at all. Which of them cost th
 
 Only `flat` and `ensemble-1ms` lie wholly outside the old range: a call costs the script about 13 µs more. Which fixes cost that is not known.
 They stay, since this release puts right answers before speed.
+
+## The manual's figures before 0.5.0
+
+`docs/performance.md` had come to mix five releases, and now has one. These are the rows that it held, as worst / **median** / best of three.
+Rows marked § are from `a72bc777`, with `--seed 41`. `flat` and `startup` are from the work on 0.5.0. The first two sections, and rows marked \*, are from the work on 0.3.0.
+Unless they say otherwise, the others are from 0.2.0, or if marked †, from before it.
+
+### Realistic ensembles
+
+These scripts were written from the description of the API alone, with heavy-tailed durations and
+uneven inputs. Each is judged against a simulated scheduler with no overhead. They use each member's results and files in the
+loop that makes the calls, and were timed without [run-ahead](../docs/parallel.md#run-ahead), so one member ran at a time.
+
+```sh
+python -m bench.realistic calibration members --slots 8 --scale 0.05 --seed 12
+```
+
+| Name | Script | % of achievable, 8 slots | Release 0.2.0 |
+| --- | --- | --- | --- |
+| `calibration` | Generations of candidates, with rows in a CSV file | 13.6 / **13.9** / 14.3 | 14.0 / **14.5** / 14.9 |
+| `members` | Member-major, with renamed restarts and a field accumulator | 7.2 / **7.5** / 7.7 | 8.0 / **8.1** / 8.2 |
+
+The target is 90. `netcdf` and `fortran` have such loops too, and were not timed.
+
+`python -m bench.loops` runs [thirteen more such scripts](../bench/loops/README.md) on 32 slots, with run-ahead on.
+
+### The script's own Python
+
+| `own-python` | Times as long as in plain Python |
+| --- | --- |
+| Arithmetic and built-in calls on a function's own variables | 1.01 / **1.00** / 0.99 |
+| Building names, and counting them in a dict | 1.56 / **1.51** / 1.41 |
+| Small objects | 2.02 / **1.96** / 1.86 |
+| Arithmetic on the items of lists | 2.11 / **2.09** / 2.08 |
+
+The target is 1.5. Tasks run their code as it was written, at full speed.
+
+### Beside Ray, Dask and Parsl
+
+The peers ran on the same type of machine, in a separate sitting. None stores a result twice or
+journals it. Each row has the peer that did best in the
+[full comparison](../bench/peers/README.md), which also gives versions and settings; all three ran
+the ensembles. Their command is `bench/peers/run.py PEER CASE`.
+
+| Name | Measure | Tessel | Best peer | Target | Met |
+| --- | --- | --- | --- | --- | --- |
+| `flat` | Tiny tasks done/s | 47,425 / **55,043** / 58,957 | Ray 3,977 / **4,861** / 5,260 | 10x the peer; aim 100,000 | 11x |
+| `chain` § | µs a link, new dict | 177 / **169** / 164 | Ray actor 298 / **272** / 261 | 5x faster | No: 1.6x |
+| `chain-in-place` | µs a link, read-write | 48.4 / **37.9** / 33.8 | The same | 5x faster | 7.2x |
+| `chain-100mb` | µs a link, 100 MB array | 65.4 / **60.3** / 55.5 | The same, with its small dict | 5x faster | No: 4.5x |
+| `ensemble-50ms` § | % of ideal | 94.4 / **94.6** / 95.8 | Ray 90.2 / **92.1** / 92.6 | 97 | No |
+| `ensemble-5ms` | % of ideal | 92.1 / **92.2** / 92.8 | Ray 47.4 / **52.1** / 54.5 | 90 | Yes |
+| `ensemble-1ms` § | % of ideal | 50.1 / **53.0** / 55.5 | Ray 14.4 / **16.4** / 18.1 | 70 | No |
+| `stencil` | % of ideal, 1 ms tasks | 47.9 / **48.4** / 50.9 | Ray 13.6 / **14.8** / 15.2 | 3x the peer | 3.3x |
+| `roundtrip` § | A task and its sync, p50, ms | 6.95 / **6.00** / 3.82 | Ray 3.7 / **3.3** / 3.2 | 3 | No |
+| `roundtrip` § | p99, ms | 13.7 / **10.5** / 7.2 | Ray 12.0 / **9.8** / 8.7 | 4 | No |
+| `startup` | A one-task script, s (six runs, on six cores) | 0.80 / **0.74** / 0.70 | Dask 2.02 / **1.92** / 1.72 | 1 | Yes |
+| `broadcast` | 400 sums of 512 MB, s | 2.70 / **2.55** / 2.30 | Ray, one node 3.07 / **2.66** / 2.19 | | |
+
+### Scheduling
+
+| Name | Workload | % of ideal | Target | Met |
+| --- | --- | --- | --- | --- |
+| `overwrite` | One buffer and one path, rewritten 160 times | 97.8 / **97.8** / 98.3 | 90 | Yes |
+| `equal-chains` | 24 chains on 16 slots | 97.7 / **97.8** / 97.9 | 90 | Yes |
+| `accumulate` | 100,000 tasks of 50 ms, 64 slots on 12 cores | 97.0 / **97.0** / 97.0 | 95 | Yes |
+| `heavy-tail` | 20 ms to 2 s, Zipf inputs; seed 0 | 83.0 / **83.5** / 83.8 | 90 | No |
+| `steady` † | 64 coupled chains of 1 ms, `--window 1MB` | 58.8 / **60.5** / 62.3 | | |
+| `shared-mean` | 32 members that read their mean, 2 ms | 52.7 / **54.1** / 56.5 | | |
+| `halo` † | 16 tiles of 2 MB that swap edges, 5 ms | 37.5 / **51.6** / 56.5 | | |
+
+### Three million tasks
+
+`submit` ran alone, and `resume` beside others on cores of its own. The six `backlog` runs ran at once,
+on commit `e4ac309` and another machine of 32 cores that was in other use.
+Memory is the sum of the script's and the master's peaks. Ray holds 3.7 kB a task, and takes
+5,082 / **6,623** / 6,656 calls/s in `flat`.
+
+| Name | Measure | Tessel | Target | Met |
+| --- | --- | --- | --- | --- |
+| `submit` | Calls/s, one at a time | 93,033 / **96,784** / 97,147 | 100,000 | No |
+| `backlog` | MB, when no task can run for 50 s | 995 / **967** / 866 | 1,000 | Barely |
+| `backlog-32mb` | The same, with `--window 32MB` | 262 / **260** / 247 | 300 | Yes |
+| `resume` | Whole second run, s; no task ran again | 32.5 / **31.8** / 31.5 | 60 | Yes |
+
+### A library's objects as arguments
+
+A change inside a library's object cannot be seen without reading it. `library-arguments` gives the script's CPU time
+for a call with an unchanged one. These are from one run on a busy machine, at commit `7cc523d`.
+
+| Argument | µs a call | µs to pickle and hash it |
+| --- | --- | --- |
+| Dataset of 4.7 MB | 730 | 290 |
+| Dataset with 1,980 `cftime` dates | 1,250 | 4,900 |
+| Frame of 10,000 rows, with text | 680 | 900 |
+| List of 1,000 small dicts | 370 | 190 |
+
+The target is twice the hash, and the first row misses it. Through `tessel.put`, any of them costs what a future does.
+
+### Data
+
+| Name | Measure | Tessel | Target | Met |
+| --- | --- | --- | --- | --- |
+| `outputs-objects` | 13 MB outputs, MB/s | 1,206 / **1,279** / 1,519 | | |
+| | % of the disk's rate for two synced copies | 87 / **94** / 113 | 70 | Yes |
+| `outputs-files` | MB/s | 1,117 / **1,202** / 1,454 | | |
+| | % of the disk's rate | 92 / **95** / 99 | 70 | Yes |
+| `outputs-objects-tls` | MB/s with TLS, the default between machines | 938 / **951** / 1,078 | | |
+| | % of the disk's rate | 63 / **73** / 83 | 70 | In two runs of three |
+| `kept-files` \* | 13 MB a second kept on each of 16 slots: % of ideal | 96.2 / **97.5** / 97.6 | 90 | Yes |
+| | The same, on nodes that do not share the folder; one run on a busy machine | 89.2 | 90 | No |
+| `file-chains` § | 50 ms steps that each keep an 80 kB file: % of ideal | 84.2 / **84.5** / 84.8 | 95 | No |
+| `own-files` \* | 50 ms tasks that name their own files: % of ideal | 92.3 / **95.2** / 95.5 | 95 | Yes |
+| `hot-version` † | 2 GB, 4,000 readers, 16 nodes: copies sent | 15 in every run | One a node | Yes |
+| | Most copies sent by one node, with the writer's second copy | 2.25 in every run | 3 | Yes |
+| | Seconds | 14.1 / **13.9** / 11.3 | | |
+| `hot-version-killed` † | Seconds, when a relaying node is killed | 10.9 / **10.5** / 9.9 | Finishes | Yes |
+| `producers` † | Peak MB stored, of 5,120 written into 256 | 201 / **189** / 185 | Finishes | Yes |
+| `steady` † | Peak MB stored, second and last quarter (medians) | 4.6, 4.8 | Flat | Yes |
+
+The disk's rate is measured just before each run, and drifts, so a share can pass 100%.
+`hot-version` writes 28 GB into one machine's page cache, which takes most of its time.
+
+`steady` makes 1,536 MB of versions, most of which pass between workers without being stored, and
+never stored more than 14 MB. The graph keeps a record of each task, so its memory grows by about
+100 bytes a task.
+
+#### One node to another
+
+`TMPDIR=/dev/shm python -m bench.transfer [--tls]` mirrors 13 MB extents between two real nodes, over
+loopback and tmpfs. These are medians of three, on a machine whose 32 cores were all busy.
+
+| | GB/s | CPU s/GB, sender + receiver | 0.2.0, at a third of that load | Four bare Python streams |
+| --- | --- | --- | --- | --- |
+| Plain | 3.3 | 0.7 + 1.8 | 1.1 | 1.7 |
+| TLS | 2.2 | 1.6 + 2.3 | 0.56 | 1.1 |
+
+A value with more than four readers is relayed in chunks of 1 MiB, at about a third of this rate.
+
+#### Stepping
+
+Members step a 13 MB state and write it to a scratch file, which another task reduces to a number. One run
+each of `python -m bench 'stepping-*' --timeout 450`, on 8 nodes of 2 slots:
+
+| Name | Steps | Bytes sent, over the files' bytes | Peak MB stored, of MB made | % of ideal |
+| --- | --- | --- | --- | --- |
+| `stepping-short` | 40 of 0.1 s | 0.10 | 1,235 of 8,320 | 75 |
+| `stepping-medium` | 40 of 2.5 s | 0.27 | 1,352 of 8,320 | 98 |
+| `stepping-long` | 20 of 15 s | 1.19 | 1,378 of 4,160 | 99 |
+| `stepping-crowded` | 10 of 2.5 s, two members a slot | 1.57 | 3,614 of 4,160 | 95 |
+
+In the last, the job is so short that members take turns at each step, to end together. So every state is stored.
+
+#### Growing paths and hot files
+
+One run each, on one busy machine. In the first two, eight members add 4 MB 16 times, and every step is stored.
+
+| Name | Measure | Tessel | 0.2.0 |
+| --- | --- | --- | --- |
+| `growing-directory-stored` | Bytes sent, over bytes made | 1.00 | 9.6 |
+| `growing-file-stored` | The same | 1.03 | 9.5 |
+| `hot-file` | Copies of one 256 MB input on a node of four slots | 1 | 5 |
+| `large-input-directory` | The script's ms a call, with a `ReadDir` of 2,000 files; of 20,000 | 0.11; 0.11 | |
+
+Nodes that do not share the script's folder send one more copy of what is kept.
+
+#### Summing
+
+Members of ten 0.3 s steps write a 2 MB field at each step, which another task adds to an `Accumulate` array.
+There are 256 members, on 8 nodes of 8 slots that share 16 cores.
+
+| Name | Bytes sent, over the fields' bytes | Peak stored | % of ideal |
+| --- | --- | --- | --- |
+| `summing` \* | 1.05 | 2.5 copies of the running members' fields | 71.0 / **82.7** / 84.2 |
+| The same on Dask, in the same sitting: `bench/peers/run.py dask summing` | | | 55.0 / **56.9** / 58.4 |
+| `summing-by-year`, with `total[year] += x`; single runs on a busy machine | 1.16 to 1.19 | 10 to 18 fields a slot; the target is 6 | 56 to 88 |
+
+When all updates have waited for the first, seven nodes on seven cores, with TLS and stores in memory, apply 13 MB fields at
+8.5 / **8.8** / 8.9 GB/s, and 1 MB fields at 5.8 / **6.1** / 7.5. With cached stores on ext4, the first is 8.3 / **9.8** / 11.4. The target is 15. `python -m bench 'folding-*' --tls` has those shapes.
+
+`summing-once` has one member a slot. On one-core machines of 4 slots with TLS, at `4d07be4`, two runs took 6.7 and 9.5 s on 8
+machines, and 10.5 and 12.4 s on 32. That is 1.4 times as long, and the target is 1.3. They sent 1.35 and 1.17 times their fields.
+
+#### Broadcast to many nodes
+
+† Nodes pass a large value on while they receive it, and each sends 1.25 copies. These are the times
+until every node has it, as multiples of one node-to-node copy. The target is 3.
+
+| Case | 800 modelled nodes, 2 GB | 40 real nodes, 250 MB |
+| --- | --- | --- |
+| Limited by the network | 1.3 | 1.3 |
+| Limited by one core a node | 2.3 | |
+| An early relay is killed | | 1.5 |
+| An early relay goes silent | 3.0 | 1.9 |
+
+`python -m bench.relay_model` gives the first column, from the real routes and transfers in virtual
+time. The second is one run each on 0.2.0, from a script that is not in `bench/`: TLS, and network namespaces
+of 200 Mbit/s on one busy machine. A silent relay costs about 6 s, whatever the size.
+
+### Other paths
+
+† Wall time for each item, in µs. The last column is one run at ten times the size: add `-10x` to the
+name.
+
+| Name | An item | Items | µs | At 10x |
+| --- | --- | --- | --- | --- |
+| `read` | A read of an array that the script keeps changing | 10,000 | 45 / **43** / 40 | 36 |
+| `write` | An overwrite of an array, and a reader | 10,000 | 55 / **54** / 53 | 44 |
+| `read-write` | An update of a new array | 10,000 | 201 / **153** / 136 | 213 |
+| `views` | An update of one row | 2,000 | 310 / **223** / 198 | 194 |
+| `accumulate-keys` | A key added to a dict | 10,000 | 46 / **40** / 34 | 30 |
+| `input-files` \* | A small file from the script, and a reader | 2,000 | 671 / **435** / 435 | |
+| `output-files` \* | A small file that ends on the script's disk | 2,000 | 662 / **515** / 456 | |
+| `opened-files` | The same, opened one by one with no barrier | 500 | 1,625 / **1,362** / 1,252 | 1,133 |
+| `scratch-files` | A scratch file; one task reads them all | 2,000 | 297 / **287** / 241 | 260 |
+| `read-write-file` | An update of one file | 2,000 | 646 / **642** / 638 | 635 |
+| `directories` | Ten files written, updated and read | 500 | 818 / **617** / 563 | 433 |
+| `large-directory` | A file of one directory that is updated, read and synced | 2,000 | 331 / **326** / 284 | 266 |
+| `directory-parts` | A reader of one file of a task's directory | 2,000 | 201 / **194** / 172 | 229 |
+| `put` | A `put` of 80 kB, and a reader | 1,000 | 296 / **237** / 219 | 228 |
+| `many-inputs` | A future among one task's inputs | 10,000 | 19 / **18** / 17 | 11 |
+| `used-futures` \* | A future that a loop uses as a value | 10,000 | 73 / **41** / 35 | |
+| `chatty` | A task that prints ten lines | 10,000 | 22 / **19** / 19 | 13 |
+
+A directory is one version. A node that reads one of its files fetches all of it, so give large files `WriteFile` parameters of their own.
+
+### The undo log
+
+`python -m bench.undo_log FOLDER` makes a folder, writes a small file and renames it. On two cores of a busy machine, the log makes that
+take 1.0 to 1.7 times as long on ext4, and 1.7 to 2.1 times on tmpfs.
+
+### Faults
+
+The script syncs each of 3,840 steps of 50 ms, with every slot busy. *Running again* is the longest
+time from any call to the start of the attempt that counted.
+
+| Name | Running again, s | Target | Sync p99, ms | Mean of the slowest 1%, ms | Longest sync, s |
+| --- | --- | --- | --- | --- | --- |
+| `recovery-calm` \* | 0.09 / **0.09** / 0.07 | | 28 / **24** / 22 | 35 / **28** / 24 | 0.09 / **0.05** / 0.04 |
+| `recovery-killed` \* | 0.16 / **0.14** / 0.10 | 2, met | 38 / **30** / 28 | 43 / **40** / 35 | 0.17 / **0.10** / 0.06 |
+| `recovery-silent` \* | 5.8 / **5.8** / 5.4 | 10, met | 40 / **37** / 35 | 204 / **191** / 191 | 5.8 / **5.4** / 5.4 |
+
+### etcd and TLS
+
+† Add `-etcd` or `-tls` to the name. Each row ran in one sitting, so compare along it.
+
+| Name | Measure | SQLite, no TLS | etcd, three heads | TLS |
+| --- | --- | --- | --- | --- |
+| `flat` | Rate, over that with SQLite | 1 | 1.00 | 0.97 |
+| `roundtrip` | p50, ms | See the first table | 8.9 / **6.8** / 6.0 | 4.1 / **3.9** / 3.4 |
+| `roundtrip` | p99, ms | See the first table | 13.3 / **11.4** / 9.4 | 6.0 / **5.7** / 4.7 |
+
+### Why targets are missed
+
+| Miss | Cause |
+| --- | --- |
+| `chain`, `ensemble-1ms` | These rows were measured when the script took 60 µs to submit a tiny call |
+| Call cost | No one check is large: the rest would need renaming and the log of copies in C. See the [profile](plans-in-c.md#what-stands-in-the-way) |
+| `submit` | The script's thread is 98% busy and the master 94%, so both must get faster. Tasks finish within 0.4 s of the last call |
+| `chain-100mb` | The array is stored whole at the end of each unit. Timed from inside the tasks on a busy machine, the 24 gaps in a chain came to 4.3 s, against 2.1 s with a small array, and the last sync took 0.7 s |
+| `roundtrip` | Eleven hops between processes, five between threads and two syncs in series. The syncs take about 0.8 ms, and the rest is waking processes whose caches are cold. See the [timeline](round-trip.md). With etcd, its one transaction is about 40% of the trip |
+| `heavy-tail` | A 2 s step that starts near the end overhangs the rest, and nothing says which steps are long. With no overhead at all, the best order found gives 86.4% on seed 0. Moving and checking the 1 MB inputs costs three points more. See [units](units.md) |
+
+## Flat jobs at scale, on 0.2.0
+
+These rows of `python -m bench.fleet` were in `docs/scale.md`. Each is one run, and its share of ideal counts from the first call to the end of the last sync.
+That release's calls had fewer checks and cost less.
+
+These ran on separate machines, of which ten had two cores:
+
+| Row | Nodes x slots | Result | Target |
+| --- | --- | --- | --- |
+| `short`: 3 million tasks of 50 ms | 50 x 50 | 95.7% and 96.8% of ideal | 90% |
+| `long`: 3 million tasks of 2 to 4 s | 800 x 64 | 94.7% of ideal; master 390 MB, or 1.7 GB with the script and its results | 90%, 1 GB |
+| `crowd`: 30 uneven scripts and a latecomer, tasks of 1 to 16 s | 800 x 64 | 99.3% of slots busy; users get 91 to 111% of a fair share; the latecomer's first task starts 1.2 s after its first call | 90%, 20%, 2 s |
+| The same, while 3 nodes and a head are destroyed and a script is killed | 800 x 64 | Every answer right; 99.2% busy; 89 to 111%; 142 s, against 147 s with no faults | Under 5% slower |
+| `crowd`, tasks of 0.25 to 4 s | 50 x 50 | 97.0% busy; 87 to 113%; 0.4 s | |
+| `hot`: one 2 GB version, 3,985 readers | 797 x 64 | On all 662 nodes that got a reader in 61 s, or 2.2 times one copy | 3 times |
+| Idle | 800 x 64 | Each head with its etcd, 13 to 17% of a core; a node, 0.6% | 1 core, 2% |
+
+A script takes about another second to start. Slots and shares are judged while the users want more
+than the cluster has. In the crowd with faults, the first run had warmed the machines' caches. `hot`
+on 50 nodes was stopped at a limit of 170 s, before it had reported.
+
+### On one machine
+
+The machine has 32 cores. *Stand-in* nodes are real but for their workers: a timer takes the place of
+each sleeping process. Rows marked * ran while the machine was in other use.
+
+| Row | Nodes x slots | Result |
+| --- | --- | --- |
+| `numpy`*: real arithmetic, a 1 MB output from each step | 7 x 4 | 95.0% of ideal |
+| `short_chains`*: member-major chains of 50 ms steps | 16 x 64 | 84.5% of ideal |
+| `behind_long`*: a job with tasks of 10 to 170 s has every core | 800 x 64 stand-in | A latecomer's first task starts in 0.7 to 1.2 s. Twenty rounds of 0.25 s, each with a sync, take 9 to 11 s |
+
+### One script, by size
+
+| Tasks | Nodes x slots | Where | Tasks/s | % of ideal | What limits it |
+| --- | --- | --- | --- | --- | --- |
+| 50 ms | 4 x 64 | One machine* | 5,000 | 97.4 | Starting the workers |
+| | 16 x 64 | One machine | 19,900 | 97.1, 97.5 | The same |
+| | 40 x 64 | One machine | 39,800, 42,600 | 78.7, 84.3 | 2,560 workers share cores with the script and master |
+| | 64 x 64 | One machine* | 42,900 | 53.7 | The same; the machine is full |
+| | 50 x 50 | Separate | 47,400, 48,000 | 95.7, 96.8 | The first 2 s, and the last sync |
+| | 50 x 64 | Separate | 56,800 | 89.7 | The same, in a shorter run on cold machines |
+| 2 to 4 s | 50 x 64 | Stand-in* | 1,000 | 96.2 | The last tasks, which leave slots idle |
+| | 200 x 64 | Stand-in* | 4,100 | 95.9 | The same |
+| | 800 x 64 | Separate | 16,200 | 94.7 | About 5 s to fill every slot, the last tasks and the last sync |
