@@ -13,6 +13,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Where the time goes: thirty jobs, and large fields](where-the-time-goes/2-thirty-jobs-and-large-fields.md)
 - [Where the time goes: the ramp, the tail, and loops that wait](where-the-time-goes/3-ramp-tail-and-loops-at-scale.md)
 - [Where the time goes: terabytes, and the main job with run-ahead on](where-the-time-goes/4-terabytes-and-run-ahead-on.md)
+- [Where the time goes: the drain, and the release's figures](where-the-time-goes/5-the-drain-and-the-release.md)
 - [Checkpoints](checkpoints.md)
 - [Calls inside a task](nested-calls.md)
 - [A plan for each calling line](a-plan-for-each-line.md)
@@ -45,6 +46,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [The scouts' jail](the-scouts-jail.md)
 - [What a speculative attempt may do, and what is checked](what-an-attempt-may-trust.md)
 - [The gate for run-ahead](the-gate-for-run-ahead.md)
+- [Turning run-ahead on, and what it did not make needless](run-ahead-by-default.md)
 - [A fault in the scouts' policy](a-fault-in-the-scouts-policy.md)
 - [Longest members first](longest-members-first.md)
 - [Where loops with scouts lose their time](where-scouted-loops-lose-time.md)
@@ -73,6 +75,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [The master's shape](shape-of-the-master.md)
 - [Heads grant seats, and nodes share by weight](sharing.md)
 - [Large accumulators](slabs.md)
+- [Log an `Accumulate` only where that is shown to be right](proving-accumulate.md)
 - [The sweep, and the end of a sum](the-sweep.md)
 - [The fold against its limit](the-fold-against-its-limit.md)
 - [A master that is short of CPU](starved-master.md)
@@ -128,6 +131,8 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Whose change was it, when the watcher is lost too](a-lost-machine.md)
 - [Results and journals of earlier releases](answer-levels.md)
 - [Going back to a call](back-to-a-call.md)
+- [Going again after a refusal](going-again-after-a-refusal.md)
+- [Going on past a failure](keep-going.md)
 - [Knowing a call by its content](calls-by-content.md)
 - [Dry runs](dry-runs.md)
 - [What a resume does about changes between runs](edits-between-runs.md)
@@ -143,6 +148,8 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Programs that the script waits for are recorded calls](recorded-programs.md)
 - [Keeping results after a finish](reuse.md)
 - [What a second run sees, and why it loses nothing](second-runs.md)
+- [A set's order: a rerun on resume, or a wrong label](sets-and-resumes.md)
+- [A crashed kernel's files](a-crashed-kernels-files.md)
 - [A resume undoes the whole run](undoing-a-run.md)
 - [Fields of `args` that a call never reads](unread-fields.md)
 - [Which job a run belongs to](which-job.md)
@@ -176,6 +183,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 - [A task's figures and tables in a notebook](rich-output-of-tasks.md)
 - [Cancelling an interrupted cell's calls](cancelling-a-cell.md)
+- [What a notebook's later calls leave after a failure](cells-after-a-failure.md)
 - [`tessel why` blames Tessel when it is Tessel](blaming-our-own.md)
 - [Tasks' text waits for its reader](back-pressure.md)
 - [A background program that prints](background-output.md)
@@ -193,6 +201,11 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 
 - [A gate that is quick and steady](a-quick-and-steady-gate.md)
 - [The simulator's excuses](simulators-excuses.md)
+- [Taking the excuses out of the other checkers](checkers-excuses.md)
+- [Which open bugs are regressions](regressions-since-c57ca8d3.md)
+- [What full runs of CI showed once runs could start again](failures-of-ci-after-going-again.md)
+- [A search for rare failures in the tests of clusters](rare-failures-in-cluster-tests.md)
+- [The compiled modules under AddressSanitizer](memory-checks.md)
 - [Attempts to break the rules of 0.4.0](attempts-to-break-the-rules.md)
 - [The black-box suite](black-box-suite.md)
 - [CI's time, and tests that could not fail](ci-time.md)
@@ -200,6 +213,8 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Ending the list of wrong answers, and what that does not mean](ending-the-wrong-answers.md)
 - [Guesses that remain, and what a miss costs](guesses-that-remain.md)
 - [Limits that cannot be mended, and how each is said](limits-made-loud.md)
+- [Where the manual promised less than the five promises](weaker-promises.md)
+- [Stops and waits that were listed with no script](waits-with-no-script.md)
 - [The promise check](promise-check.md)
 - [Stories in the promise check](promise-stories.md)
 - [Judging resumes by random scripts](random-resumes.md)
@@ -224,6 +239,7 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [Finding the views of a written array](finding-array-views.md)
 - [An entry is made once, whichever process makes it](first-fills.md)
 - [Which handler gets a task's exception](handlers.md)
+- [A returned exception still has no traceback](tracebacks-of-returned-exceptions.md)
 - [Immutable values that are one object line by line](identity-of-immutables.md)
 - [Pointers into written objects](kept-addresses.md)
 - [Lazily opened data as arguments and results](lazy-handles.md)
@@ -248,6 +264,8 @@ Each entry has one decision, as it stood when it was made. Modules may have move
 - [State inside libraries](state-inside-libraries.md)
 - [The gate](the-gate.md)
 - [Trials for what libraries keep privately](trials-for-private-state.md)
+- [Refusing state that no trial can see: two failed attempts](refusing-hidden-state.md)
+- [Four guards that make a right, parallel script serial](guards-that-made-ensembles-serial.md)
 - [How values are encoded](value-encoding.md)
 - [Environment variables are followed by what tasks read and set](variables.md)
 - [Views of a frame's columns](views-of-columns.md): **partly superseded** by [shared columns](shared-columns.md)

@@ -18,7 +18,7 @@ contract alone, mostly before any script could run, and compares each run with a
 | --- | --- | --- |
 | The first 473 cases, on their first run | 42 | `Accumulate` refused, results that alias arguments, two segfaults on array subclasses |
 | 288 random programs | 12 | A named view missed a write to its array; permissions inside directories; a race at a job's end |
-| 500 programs whose tasks share objects with arguments | 50 | Sharing that went unreported, just after every hand-written alias case had passed |
+| 500 programs whose tasks share objects with arguments | 50 | Sharing that went unreported, just after every fixed alias case had passed |
 | 16 project-sized scripts | 12 | Log files, library options, caches, paths as text, `ctypes`, package data, a trapped dtype |
 | 50 random programs, killed and resumed | 3 | Rollback of a directory and of a file inside it |
 
@@ -26,7 +26,7 @@ contract alone, mostly before any script could run, and compares each run with a
 
 - A resume test counted the lines that tasks appended to a file, and seemed to show done tasks running
   again. It passes since it checks which steps ran: tasks of the killed run can still add lines.
-- Some early cases were removed as asking for more than the contract. That was wrong for most: a
+- Some early cases were removed as asking for more than the API promises. That was wrong for most: a
   silent difference is a fault unless it cannot be detected. The table below has what became of each.
 - Over 700 small cases passed, so whole scripts were expected to. Of the first eight, written in the
   styles of real projects (`tests/libraries/cases/projects.txt`), seven differed or were refused. Of

@@ -34,7 +34,7 @@ One rule was loosened. After a refusal, `nothing_lost` wanted the stopped job's 
 | What passes | Why |
 | --- | --- |
 | A file that is torn between a loss of power and the resume | Line by line, an unsynced file is too. The resume undoes it, and `--keep` is refused. |
-| A refusal after a stage is turned off | The script would update kept files twice. Where undoing may do harm, the contract has the run ask. |
+| A refusal after a stage is turned off | The script would update kept files twice. Where undoing may do harm, the run must ask. |
 | A refusal after `kill -9`, if all files are complete | It is what prevents the second application. |
 | After lost records, fewer skips than the old ledger had | That is beyond the failure model. All that was shown must still be skipped. |
 | A failing study has only repeatable tasks | Not allowed: it avoids the open bug `failure_reruns_overtaken_task`. |

@@ -94,7 +94,7 @@ would stop every edit that renames an output, and it would come after the work. 
 of its parameters was saved where it should return. Returning every file would keep the promise, but double each Parquet data set whose
 script had a typo mended. So the draws are observed instead (`system/draws.py`), in the script and in tasks: two names stand in for each other
 only if both hold a token that the job drew, and are the same but for that. A name drawn elsewhere, as by a program, with under eight
-characters of its token, or after a run's first 20,000 draws, returns, as the contract promises. Looks remain a reason to ask.
+characters of its token, or after a run's first 20,000 draws, returns, as promised. Looks remain a reason to ask.
 
 **`bare_copy_starts_new_job`.** A job stops with `state.txt` at 105. `cp w/* copy` and `printf 105 > copy/state.txt` leave the same
 folder, and the second must start a job. A marker file would not be copied either. Comparing new folders with all stopped jobs by

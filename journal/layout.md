@@ -9,7 +9,7 @@ the script's parts from importing each other, and 43 of its files formed one cyc
 
 | Option | Result |
 | --- | --- |
-| The review's packages, by moves alone | About 80 imports point up. 24 are of the link to the master, 8 of sites and 6 of modes |
+| The packages as first proposed, by moves alone | About 80 imports point up. 24 are of the link to the master, 8 of sites and 6 of modes |
 | The same, with a small `client` package under them for the link, futures and options, and with sites and modes in `usercode` | 30 point up. **Chosen.** `pyproject.toml` lists each, so a new one fails the lint |
 | Move and cut the cycles in one change | Not tried. A move that changes no behaviour can be made by a program, and other branches follow it as renames |
 

@@ -522,7 +522,7 @@ Two mends of the order of a helper's rows [came after it](bugs/servers-rows-came
 A model-run checker that had written none of the code ran it on new seeds, as root on four cores of a machine whose load was 70 to 160. Each run took the newest code.
 **841 faults gave no wrong answer and no loss, but the check was not clean:** three correct commands were refused, and once the check itself was wrong.
 
-The load could not reach this round's mechanisms. Its clusters are too small for tours. And each task wrote its attempts to an untracked log, which keeps it from running ahead,
+The load could not reach 0.5.0's new mechanisms. Its clusters are too small for tours. And each task wrote its attempts to an untracked log, which keeps it from running ahead,
 from a twin and from a remake. So `--tours` lowers the master's thresholds, and with `--ahead` or `--twins` a task prints its attempt, with the run and the time in the nonce. That loses sight
 of discarded attempts. `--remakes` has no nonces at all. `kill_kept_member` has a keeper restart its member. A first try of five faults showed that `no_rerun` took scouts' wasted attempts for done tasks,
 and the rule now excuses just those.
@@ -550,7 +550,7 @@ and the rule now excuses just those.
 | T | After a kill and a rename of the folder, the resume said that someone else had changed four files. | The watcher had put them back, and then made its seal again in the new place, without that knowledge. | It keeps that between its passes. |
 | U | After Ctrl-C, a rename and a comment, a resume ran to its end, and was then undone for files that it had not made again. | Done tasks had removed those, but their notes held whole paths. | The notes hold names below the job's folder. |
 
-S, T and U are in code from before this round. Each has a test that fails without its mend.
+S, T and U are in code from before those mechanisms. Each has a test that fails without its mend.
 
 ### What drawn scripts found, with no fault
 
@@ -590,7 +590,7 @@ A model-run checker that had written none of the code ran it on four cores of a 
 | Y | `cancel_job` found no job to strike for three minutes, which ended the run. Every job finished, and was right. | Probably the six lanes' other faults held both jobs. | Not run again. |
 | Z | X's story, embedded and with `PROMISES_FAIL=149`, runs six other done calls again in each resume, and says so. | In the first run, `Programs.are_running` takes Tessel's own relay for a daemon of the script's, so each `rotate` waits and its folder goes to disk. In the resume it does not, probably since programs that are replayed start no relay. The folders stay pending, so an `os.makedirs` becomes a task, and later fingerprints differ. | Fixed: the relay is left out, as in `has_survivors`. |
 
-The load makes no nested calls and no checkpoints. Scripts written by hand were compared with the oracle, on three local nodes:
+The load makes no nested calls and no checkpoints. Separate scripts were compared with the oracle, on three local nodes:
 
 | Feature | Cases | Faults | Result |
 | --- | --- | --- | --- |

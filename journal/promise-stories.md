@@ -25,7 +25,7 @@ the load and the other faults.
 
 **An edited script's oracle** starts from what the first run left, with the originals put back over it.
 What it changes must match, and what it leaves alone must be as the first run left it. The two stages
-update different files, so that the contract allows only one result. First runs stop at a barrier, since
+update different files, so that only one result is right. First runs stop at a barrier, since
 elsewhere "what it left" depends on timing. A second kill comes at a random moment.
 
 **What excuses a second job after `kill -9`.** Some window must remain between erasing a job and exiting.

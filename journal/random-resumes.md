@@ -2,7 +2,7 @@
 
 ## Problem
 
-Hand-written tests of resumes passed while half of all random resumes were wrong: each test had been written for the rule that it checked. The
+Fixed tests of resumes passed while half of all random resumes were wrong: each test had been written for the rule that it checked. The
 transaction needed a judge that knows nothing of its design.
 
 ## Choice

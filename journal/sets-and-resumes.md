@@ -14,5 +14,5 @@ Sorting the script's own set at the call breaks a list or a loop that was begun 
 
 So both entries stay. A resume under another fixed seed is no fault: line by line, the call then gets another order.
 
-Both changes were tried once more in the last session, with the same outcome. Each entry passed. Three cases in which a set of objects keeps
+Both changes were tried once more, later, with the same outcome. Each entry passed. Three cases in which a set of objects keeps
 its order failed, and so did `test_same_command_skips_what_was_done[python-interrupt]`.

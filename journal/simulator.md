@@ -29,7 +29,7 @@ the ledger back through the attempts that it read. That is what shows two attemp
 So a few hundred seeds are a regression test and no more. The two data losses have tests of their own.
 
 **Where it misled.** A checker that is taught to excuse something can hide a fault: see `lineage.md`.
-The last two rows were found only after a reviewer had made the checker stricter.
+The last two rows were found only after a model-run review had made the checker stricter.
 
 **Blind spots, closed later.** It had no tasks that crash their worker, no second job on a node, no
 scripts that mix random and repeatable tasks, no disks of a fixed size, and no check that copies are on

@@ -59,7 +59,7 @@ That was not enough; see [what is kept](keeping-for-undeclared-files.md).
 
 ## How it was tested
 
-Hand-written cases passed long before the design was right. Random scripts over five paths (`tests/undeclared/test_random.py`)
+Fixed cases passed long before the design was right. Random scripts over five paths (`tests/undeclared/test_random.py`)
 then failed 26 of 90 runs, 24 of them after a kill. A removal was not a read of the file's existence. An append followed by
 an overwrite was taken for an append. And the journal did not keep files that had only been listed or removed.
 

@@ -1,6 +1,6 @@
-# Where the manual promised less than the brief
+# Where the manual promised less than the five promises
 
-A model-run review of 0.4.0's manual found 52 places that promise less than the brief's five promises. A sentence in a manual can make a bug
+A model-run review of 0.4.0's manual found 52 places that promise less than the README's five promises. A sentence in a manual can make a bug
 look like a design. So each place was sorted by one question: could any runtime with two copies, on ordinary Linux, do better?
 
 The sorting was done by reading the manual and the open bugs. Four places were tried with new scripts. Three showed bugs that had no entry.
@@ -53,7 +53,7 @@ Three have no script yet, and are listed so: unlike GPUs, a full disk's error th
 | A stranger changes a large file and keeps its size and time | Only reading all of it at each call would show that. |
 | `kill -9` in the last instant | The process ends after its last write. |
 | An unnamed prompt does not resume | It has no script to be the same. |
-| Outputs that only done tasks read are not stored | The brief has dead versions freed. |
+| Outputs that only done tasks read are not stored | Dead versions must be freed. |
 | A lost input is made again after 60 s; a task that is killed 32 times stops the job; a blocked task is waited for | Waiting or stopping, resumably, gives no wrong answer. |
 | Nothing restarts a killed script, or a named cluster's members | That is for the user, or the site's supervisor. |
 | An account's tasks exhaust a node's memory or disk | That is for the site's limits and quotas. |

@@ -1,6 +1,6 @@
 # A finalizer ran in the middle of a call
 
-**Found by.** Reading, in an earlier round. A script that moved the collector's threshold then showed it.
+**Found by.** Reading. A script that moved the collector's threshold then showed it.
 
 **How it showed.** A `__del__` that updated a written dict lost 12 of 149 tasks' updates. It could also end the run with
 an IndexError.

@@ -9,7 +9,7 @@
 **Fix.** The latest failures keep theirs until the script has called another task and a write has failed, or writes have failed for 5 s.
 A model-run review showed why the last is needed: a loop that only collects results calls no task, and its job stopped. And low disks make a job
 give nothing up if it stores under 1 MiB and they would be as low without that; a failed write still does. With no such limit,
-the review found that the job ate the last of the disk, and the script's own write failed.
+a model-run review found that the job ate the last of the disk, and the script's own write failed.
 
 **Test.** Four in `tests/runtime/test_after_failures.py`.
 

@@ -1,6 +1,6 @@
 # Code under `%prun` saw a future that a function returned
 
-**Found by.** Reading, in an earlier round.
+**Found by.** Reading.
 
 **How it showed.** `%prun print(first() is None)` printed False for True.
 

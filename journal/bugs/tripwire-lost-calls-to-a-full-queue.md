@@ -1,6 +1,6 @@
 # The tripwire lost its answers if Python's queue was full
 
-**Found by** a model-run reviewer.
+**Found by** a model-run review.
 
 **How it showed.** It was found by reading. A refusal, or the arming of a library, could be lost.
 

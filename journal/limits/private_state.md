@@ -54,3 +54,5 @@ lines. It says nothing if one of them happens to be right.
 
 Only a clean start for each call would end that. A fork costs 10 to 147 ms
 a task, and JAX would compile anew in each. Putting places back cannot reach compiled memory, and empties the twins' caches.
+
+A task's changes are not followed in private tables of over 1,024 entries, inside one of over 64, or over five names deep.
