@@ -54,6 +54,15 @@ def test_a_replay_finds_its_logs_though_the_grant_has_left_their_node(story, mon
     assert gatherer._host is host and len({want.extent.pack for want in late}) <= 1
 
 
+def test_a_unit_goes_to_the_logs_though_its_replay_is_not_its_first_task(story, monkeypatch):
+    begin_with_a_sum(story, monkeypatch)
+    assert story.world.clock.run_until(lambda: story.tally["gathered"], 1000)
+    dispatcher, step = story.world.run.master.dispatcher, MEMBERS * YEARS
+    gatherer, hosts = dispatcher._gatherer, dispatcher.placement.usable
+    assert len(hosts) > 1 and gatherer.narrow([step], hosts) == hosts
+    assert gatherer.narrow([step, step + 1], hosts).keys() == gatherer.hosts
+
+
 def test_a_replay_runs_though_the_gathering_node_dies(story, monkeypatch):
     lacked, world = begin_with_a_sum(story, monkeypatch), story.world
     assert world.clock.run_until(lambda: story.tally["gathered"], 1000)

@@ -61,11 +61,16 @@ class Gatherer:
             wants = [self._copies.want(extent, self._host, is_hot=False) for extent in absent]
             self._outbox.send(self._host, Gather(wants))
 
-    def narrow(self, task: int, allowed: dict[Host, None]) -> dict[Host, None]:
-        """Return the hosts that a unit should go to, of those that it may."""
+    def narrow(self, tasks: list[int], allowed: dict[Host, None]) -> dict[Host, None]:
+        """Return the hosts that a unit should go to, of those that it may.
+
+        Its replays need not come first: they are fused to the call that makes the last log.
+        """
         host = self._host
-        is_gathered = self._extents and self._graph.tasks.kind[task] in self._replays
-        return {host: None} if is_gathered and host in allowed and self._is_fit(host) else allowed
+        if not (self._extents and host and host in allowed and self._is_fit(host)):
+            return allowed
+        kinds = gather(self._graph.tasks.kind, tasks)
+        return allowed if self._replays.isdisjoint(kinds) else {host: None}
 
     def _is_fit(self, host: Host | None) -> bool:
         return host in self._usable and not (host.slow or host.low_on_space)
