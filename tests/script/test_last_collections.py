@@ -1,5 +1,7 @@
 """The exit skips its garbage collections only where nobody could tell."""
 
+import sys
+
 import pytest
 
 from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
@@ -57,6 +59,8 @@ def test_what_a_cycle_holds_is_finished(name, cluster, tmp_path):
     ids=["plain", "joblib", "numba"],
 )
 def test_a_usual_script_has_none(cluster, tmp_path, use):
+    if "numba" in use and sys.version_info >= (3, 12):
+        pytest.skip("every generator has a handler there, so Numba's keep the collections")
     script = f"""
         import gc, os, sys
         {use}

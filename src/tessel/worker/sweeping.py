@@ -27,6 +27,7 @@ from tessel.worker.storage import CorruptInput, Inputs, Outputs
 _SLAB_BYTES = 448 * 1024  # Two fit in a core's own cache.
 _LEAST_SLABS = 32  # Among several lanes, and one for each. With fewer, lanes would wait.
 _AHEAD_BYTES = 256 * 1024
+_NO_WAIT = getattr(os, "RWF_NOWAIT", 0)  # Builds for an old C library, such as conda's, lack it.
 _INDEX_BYTES, _LABEL_BYTES = 8192, 1024
 
 #: Some of an array's items, flat; the number of the first; and the array's shape.
@@ -186,7 +187,7 @@ class Sweep:
 def _read_ahead(file: int, offset: int, size: int) -> None:
     """So every lane's disk works before the first slab has come. The kernel caps one request."""
     with contextlib.suppress(OSError):  # A log whose middle is in memory is taken to be all there.
-        if os.preadv(file, [bytearray(1)], offset + size // 2, os.RWF_NOWAIT):
+        if _NO_WAIT and os.preadv(file, [bytearray(1)], offset + size // 2, _NO_WAIT):
             return
     with contextlib.suppress(OSError):
         for at in range(offset, offset + size, _AHEAD_BYTES):
