@@ -94,4 +94,4 @@ the thirty parts of [before](small-files-in-batches.md), with 180 system calls. 
 - That a plan should test its first guard again after a description. The general way does not, and the budget's test showed two looks at libraries for a call.
 - That to describe a call twice is harmless. The first description takes a new snapshot of a path that the call updates, so after a plan's miss the second
   had lost that a task wrote it. Scouts then differed from the script, and a loop with run folders became serial. Plans no longer describe such paths.
-  A `WriteFile` that has to be read, as one with a hard link does, can still be described twice.
+  A `WriteFile` that has to be read, as one with a hard link does, lost the same mark, and was mended later.
