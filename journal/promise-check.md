@@ -647,3 +647,20 @@ That is still wider than the manual: the record does not say whether those two n
 | Loading records in C | Every resume | |
 
 Not covered: these at their real thresholds, how often an inner call runs, anchors, `--keep-going`, accounts, `--local`, XFS and separate machines.
+
+### Again, on the release's last code
+
+The same checker ran unchanged on `e7648e77`, five runs at once beside the gate, with new seeds. **538 faults in five runs broke no rule.** These are all the runs of that code.
+
+| Seed | Heads | Options | Faults | Jobs | Toured | Twins that won |
+| --- | --- | --- | --- | --- | --- | --- |
+| 421 | 3 | All, new | 107 | 14 | 5,571 | 4 |
+| 422 | 1 | All, new | 108 | 20 | 6,325 | 1 |
+| 423 | 3 | All, `--undeclared` | 107 | 15 | 2,080 | 2 |
+| 424 | 1 | All, `--large` | 110 | 14 | 1,424 | 2 |
+| 425 | 1 | All, `--power ext4` | 106 | 8 | 492 | 2 |
+
+Nothing was mended for AA, AB or AC in between, so those can still happen.
+
+`python -m tests.resume.generator 510000 510300 --losses` ran on `2753303b`: **299 were right, and 510183 lost a file.** It does so every time, and on `c57ca8d3` too.
+A person adds a file to a folder, the script removes that folder ahead of a call's failure, and the job is discarded. It came too late to mend, and is listed.
