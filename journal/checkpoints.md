@@ -64,7 +64,7 @@ The target was 1.3 task lengths for a death at 80% of one wave. `python -m bench
 
 The last is rough. It took 33.4 to 33.5 s with a death at 24 s, but a short trial had set the model's steps, and by CPU time a task was 27 to 29 s and not 30. On 32 cores
 that trial was so far off that the wave ended before the death, so those runs say nothing. The benchmark now times a plain run of all members first. That form has run only on a machine
-with a load of 100 to 200, where the plain run itself took 38 to 68 s, and the ratios were 0.87, 1.05 and 1.71. It should be run again on an idle one.
+with a load of 100 to 200, where the plain run itself took 38 to 68 s, and the ratios were 0.87, 1.05 and 1.71. On a quiet one it gave 1.05 to 1.11 on 32 cores, and 1.45 to 1.74 for `late-narrow` beside other benchmarks: see [the runs](measurements.md#release-050-measured-once).
 
 One checkpoint took, on the busy machine: 0.06 to 0.08 s for a few small files; 0.8 s for 10,000; 2.4 s for 1 GiB, with 2 MB more memory; and 0.12 s when that file had not changed.
 A task that asked 20,000 times in 81 s spent 15 s on it: the first burst, a tenth of its time, and 0.2 ms for each request that was skipped.

@@ -565,3 +565,58 @@ each sleeping process. Rows marked * ran while the machine was in other use.
 | 2 to 4 s | 50 x 64 | Stand-in* | 1,000 | 96.2 | The last tasks, which leave slots idle |
 | | 200 x 64 | Stand-in* | 4,100 | 95.9 | The same |
 | | 800 x 64 | Separate | 16,200 | 94.7 | About 5 s to fill every slot, the last tasks and the last sync |
+
+## Release 0.5.0, measured once
+
+Four sittings on 32-core EPYC machines gave `docs/performance.md`. Each row ran three times, with seed 0, and every answer was right. Rows of one line ran one after another.
+
+| Commit | Rows | Cores | Beside |
+| --- | --- | --- | --- |
+| `8ae55b5e` | `flat`, `chain`, `ensemble-1ms`, `own-python` | 20 | Nothing |
+| | The other chains and ensembles, `stencil`, `broadcast`, `shared-mean`, `halo`, `steady`, `equal-chains` | 20 | The next line, and `resume` |
+| | `recovery-*`, `overwrite`, `heavy-tail` | 6 | The last line, and `resume` |
+| `cf816af6` | `roundtrip`, `startup` | 20 | Nothing |
+| | Other paths, `file-chains`, `own-files`, `library-arguments`, `producers`, `large-input-directory` | 8 | Three of each other |
+| `419fdbee` | `directory-parts`; `late-saved --burn`; `outputs-*`, `hot-version`, etcd and TLS | 8; 32; 20 | Nothing |
+| | The other cases of `bench.failures`, both backlogs; `submit`, `resume`, `accumulate` | 4; 6 | Six of each other |
+| | `summing-by-year`; `hot-file`, `growing-*`, `stepping-short` | 16; 8 | Two of each other, or `kept-files` |
+| `e7648e77` | `summing`, `kept-files` | 16 | Nothing |
+
+`248c519b` ran the rows of the first two sittings once, which shows only large changes, and `directory-parts` and `summing` three times, in turn.
+
+| Row | `248c519b` | Now |
+| --- | --- | --- |
+| `flat`, done/s | 46,958 | 45,011, 59,899, 51,959 |
+| `chain`, µs | 143 | 120, 110, 121 |
+| `resume`, s, in the first sitting | 81.2 | 64.1, 67.3, 63.7 |
+| `broadcast`, s | 3.47 | 2.46, 2.55, 2.70 |
+| `many-inputs`, µs | 53 | 35, 33, 27 |
+| `ensemble-5ms`, % | 86.6 | 86.0, 85.6, 85.1 |
+| `directory-parts`, µs, beside three others | 463 | 737, 751, 915 |
+| The same, alone | 420, 432, 397 | 426, 532, 439 |
+| `summing`, % | 84.6, 84.2, 84.8 | 82.5, 83.9, 83.3 |
+
+`summing` has lost about a point, in every run. The cause is not known.
+
+| `bench.failures` | Seconds, in the order run | A task with no Tessel |
+| --- | --- | --- |
+| `death` | 36.1, 36.1, 36.1 | |
+| `script` | 30.3, 30.4, 30.3 | |
+| `slow` | 56.6, 60.5, 58.2 | |
+| `slow-steps` | 47.3, 47.2, 47.4 | |
+| `quarter` | 100.5, 100.5, 99.9 | |
+| `late-saved --burn` | 45.0, 42.8, 44.5 | 42.7, 38.4, 41.2 |
+| `late-narrow --burn` | 38.7, 57.1, 41.6 | 24.6, 32.9, 28.7 |
+
+`late-narrow` misses 1.3. The load of its neighbours changed between its plain run and its wave, so the miss may be theirs. It has not run alone.
+
+What misled:
+
+- **`roundtrip` had stopped timing a trip.** Run-ahead had most results ready before their calls: 0.36 ms at the median, and 18 at p99. The row now turns it off.
+- **`startup` first gave 1.7 s.** The machine set `PYTHONDONTWRITEBYTECODE`, and `uv sync --compile-bytecode` leaves `src/` alone. The first sitting's other rows had no bytecode for `src/` either. Their clocks start after a warm-up.
+- **Rows that share a disk are not independent.** Side by side, `summing` gave 72, 35 and 33%, `kept-files` 92, 62 and 60%, and `growing-directory-stored` 47, 22 and 85%.
+
+Far worse than the manual had said, and about the same on `248c519b`: `chain-in-place` (122 µs, for 38), `library-arguments` (two to three times), `large-input-directory` (0.72 ms, for 0.11) and most other paths
+(two to four times). `backlog-32mb` (407 MB, for 260), `submit` (36,000 a second, for 97,000) and `hot-file` (2 copies, for 1) are worse too, and did not run on `248c519b`.
+
+Not run, and so gone from the manual: `bench.realistic`, `bench.transfer`, `bench.undo_log`, `bench.relay_model`, `folding-*`, `summing-once`, the longer `stepping-*`, `hot-version-killed` and the `-10x` rows.
