@@ -65,6 +65,29 @@ No model showed either, since modelled transfers take no time.
 
 On 800 nodes the limit would be 297 s and the ramp 27, so these losses project to about 82%. Steps of minutes would hide them all.
 
+## Two terabytes
+
+The command and the machines are as [before](4-terabytes-and-run-ahead-on.md#two-terabytes), with deaths at about 116 and 296 s. The last figures are in brackets.
+
+| | `e7648e77` |
+| --- | --- |
+| **Took; limit** | **496; 390: 79%** (81.5%). The target is 80. |
+| Answer | Right |
+| Last call made | 21, at 63 µs a call (139) |
+| First step | 1.4 / 2.0 / 3.0 |
+| Last step | 457 / 460 / 463 |
+| From there to the exit | 33 (23) |
+| Slots in a step, in mid-run | 83 to 89% (88 to 90%) |
+| Sent | 404 GB, or 0.20 of what was made (434) |
+| Stored | 67 to 172 GB after the first minute, with peaks a minute after each death and at the end |
+| Script and master | 0.79 GB |
+
+**This is slower than last time,** in one run on other machines. The fold is no longer the end's cost: every call was done by 475 s. The script then took a whole core for about 20 s, where it had taken 8.
+It was not profiled.
+
+**As a projection,** 40 TB on 800 such nodes have a limit of 565 s. The script would need 430 s to make the calls, and about as long again at the end, if that grows with them.
+The fold would need 12 GB/s, and makes [9 on seven cores](../the-fold-against-its-limit.md) and 4.5 when last measured between machines. So the projection stays near 38%.
+
 ## A resume
 
 The same study with steps of 5 s, on 485 nodes, was killed after 205 s with 81% of its calls done. The resume was right, and took 143 s.
