@@ -664,3 +664,5 @@ Nothing was mended for AA, AB or AC in between, so those can still happen.
 
 `python -m tests.resume.generator 510000 510300 --losses` ran on `2753303b`: **299 were right, and 510183 lost a file.** It does so every time, and on `c57ca8d3` too.
 A person adds a file to a folder, the script removes that folder ahead of a call's failure, and the job is discarded. It came too late to mend, and is listed.
+
+Run-ahead's gate, with a scout forced at every call (`TESSEL_TEST_GATE=hasty`), passed all 2,193 cases on `e7648e77`. Its two other ways did not run on that code.

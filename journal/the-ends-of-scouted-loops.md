@@ -110,3 +110,16 @@ One run in nine of a loop that copies its output stalled for 5 s on an attempt t
 - **The exit** syncs the whole file system after 200 published files. That took 0.9 to 1.4 s, but so did one with nothing of ours to write, on this shared disk.
 - **256 slots.** A finisher costs its spine 22 ms of CPU and itself 27, and the master about 3 ms a call. `overturning_threshold` needs 130 finishers and 600 calls a second there, which is more than one master's core.
   Those costs are from 128 slots on four crowded cores, where spines, being at a lower priority, starved: 24%. Nothing was changed for it.
+
+## Timed again, with bytecode
+
+The runs above had no bytecode for Tessel's own source, which costs about 0.9 s. With it, three runs of `248c519b` and `add55064` in turn gave medians of 80 and 82%, and all were right.
+
+| Script | Before | After |
+| --- | --- | --- |
+| `lake_particles` | 78 / 79 / 80% | 86 / 86 / 87% |
+| `glacier_legs` | 71 / 72 / 72% | 73 / 74 / 76% |
+| `estuary_shell` | 73 / 74 / 75% | **63 / 63 / 67%** |
+| `warming_scenarios` | 40 / 43 / 45% | 43 / 44 / 47% |
+
+The other nine moved by two points or less. So the whole is no faster: the three waves took 113 s, and take 112. Why `estuary_shell` lost eleven points was not traced.
